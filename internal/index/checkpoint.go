@@ -31,6 +31,18 @@ func loadCheckpoint(directory string) (checkpoint *boundCheckpoint, _ error) {
 	return nil, nil
 }
 
+// loadReaderCheckpoint returns nil if the file is missing or unreadable.
+func loadReaderCheckpoint(directory string) *ledger.Checkpoint {
+	if bound, err := loadCheckpoint(directory); err == nil && bound != nil {
+		return &bound.Checkpoint
+	}
+	return nil
+}
+
+func isSameCheckpoint(left, right *ledger.Checkpoint) bool {
+	return left == right || left != nil && right != nil && *left == *right
+}
+
 // GetCheckpoint returns the latest argument of SetCheckpoint on the directory, or nil. The caller must not modify it.
 func (w *Writer) GetCheckpoint() *ledger.Checkpoint {
 	if bound := w.checkpoint.Load(); bound != nil {

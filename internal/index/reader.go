@@ -42,6 +42,8 @@ type Reader struct {
 	spans         []segmentSpan
 	attestorEpoch uint64
 	suspension    suspension
+	// mappedCheckpoint was the content of checkpointName while segments were opened, or is nil.
+	mappedCheckpoint *ledger.Checkpoint
 	// openErr is why some files are missing from segments.
 	openErr  error
 	isClosed bool
@@ -74,7 +76,7 @@ func (r *Reader) Close() error {
 	r.refreshMutex.Lock()
 	defer r.refreshMutex.Unlock()
 	r.isClosed = true
-	return r.replaceSegments(nil, 0, suspension{}, nil)
+	return r.replaceSegments(nil, nil, 0, suspension{}, nil)
 }
 
 // refreshSegments maps the directory's current segments and unmaps the others.
@@ -88,20 +90,30 @@ func (r *Reader) refreshSegments() error {
 	// The epoch is read first, so that it never vouches for segments that were replaced before it was raised.
 	epoch, epochErr := loadAttestorEpoch(r.directory)
 	suspended := loadSuspension(r.directory)
-	for range maxListingAttempts {
+	for attempt := 1; ; attempt++ {
+		checkpoint := loadReaderCheckpoint(r.directory)
 		names, _, err := listSegmentFiles(r.directory)
-		if err == nil {
-			segments, openErr := r.openSegments(names)
-			err = r.replaceSegments(segments, epoch, suspended, errors.Join(epochErr, openErr))
+		if err != nil {
+			return apierror.New(apierror.StorageFailure, "%v", err)
+		}
+		segments, openErr := r.openSegments(names)
+		// If the checkpoint has changed meanwhile, the segments may be of another chain than either version.
+		isStable := isSameCheckpoint(checkpoint, loadReaderCheckpoint(r.directory))
+		if !isStable {
+			checkpoint = nil
+		}
+		if isStable || attempt == maxListingAttempts {
+			err = r.replaceSegments(segments, checkpoint, epoch, suspended, errors.Join(epochErr, openErr))
+		} else {
+			err = closeUnusedSegments(segments, r.segments)
 		}
 		if err != nil {
 			return apierror.New(apierror.StorageFailure, "%v", err)
 		}
-		if !errors.Is(r.openErr, fs.ErrNotExist) {
-			break
+		if isStable && !errors.Is(openErr, fs.ErrNotExist) || attempt == maxListingAttempts {
+			return nil
 		}
 	}
-	return nil
 }
 
 // openSegments reuses the open segments, unless they are corrupt or their files have been replaced or rewritten. A
@@ -126,16 +138,23 @@ func (r *Reader) openSegments(names []string) (segments []*search.Target, openEr
 	return segments, openErr
 }
 
-func (r *Reader) replaceSegments(segments []*search.Target, epoch uint64, suspended suspension, openErr error) error {
+func (r *Reader) replaceSegments(segments []*search.Target, checkpoint *ledger.Checkpoint, epoch uint64, suspended suspension, openErr error) error {
 	previous := r.segments
-	if slices.Equal(segments, previous) && epoch == r.attestorEpoch && suspended == r.suspension && openErr == nil && r.openErr == nil {
+	if slices.Equal(segments, previous) && isSameCheckpoint(checkpoint, r.mappedCheckpoint) &&
+		epoch == r.attestorEpoch && suspended == r.suspension && openErr == nil && r.openErr == nil {
 		return nil
 	}
 	r.mutex.Lock()
 	r.segments, r.spans, r.attestorEpoch, r.suspension, r.openErr = segments, joinSegments(segments), epoch, suspended, openErr
+	r.mappedCheckpoint = checkpoint
 	r.mutex.Unlock()
-	return segment.CloseAll(slices.DeleteFunc(previous, func(opened *search.Target) bool {
-		return slices.Contains(segments, opened)
+	return closeUnusedSegments(previous, segments)
+}
+
+// closeUnusedSegments closes the candidates that are not in used, and overwrites the elements of candidates.
+func closeUnusedSegments(candidates, used []*search.Target) error {
+	return segment.CloseAll(slices.DeleteFunc(candidates, func(opened *search.Target) bool {
+		return slices.Contains(used, opened)
 	}))
 }
 
@@ -172,7 +191,8 @@ func WithSharedVerification(ctx context.Context, maxAge time.Duration) context.C
 	return context.WithValue(ctx, verificationAgeKey{}, maxAge)
 }
 
-// CountEvents implements Index. It does not allocate for a filter that it has seen recently.
+// CountEvents implements Index. It does not allocate for a filter that it has seen recently. All counts of one call have
+// the same checkpoint.
 func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results []CountResult) {
 	var refreshErr error
 	isRefreshed := time.Since(*r.listingTime.Load()) > maxListingAge
@@ -182,22 +202,29 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	maxVerificationAge, _ := ctx.Value(verificationAgeKey{}).(time.Duration)
-	for start := 0; start < len(scopes); {
-		end := start + search.ComputeStageLength(scopes[start:])
-		r.countStage(scopes[start:end], results[start:], maxVerificationAge)
-		start = end
+	r.countStages(scopes, results, maxVerificationAge)
+	if !isRefreshed && slices.ContainsFunc(results[:len(scopes)], func(result CountResult) bool { return result.Err != nil }) {
+		countedCheckpoint := r.mappedCheckpoint
+		if refreshErr = r.refreshDuringQuery(); !isSameCheckpoint(countedCheckpoint, r.mappedCheckpoint) {
+			r.countStages(scopes, results, maxVerificationAge)
+		}
 	}
 	// Each failed scope is retried alone, so a corrupt page fails only the scopes that need it.
 	for i := range scopes {
 		if results[i].Err == nil {
 			continue
 		}
-		if !isRefreshed {
-			isRefreshed, refreshErr = true, r.refreshDuringQuery()
-		}
 		if results[i].Err = refreshErr; refreshErr == nil {
 			r.countStage(scopes[i:i+1], results[i:], 0)
 		}
+	}
+}
+
+func (r *Reader) countStages(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
+	for start := 0; start < len(scopes); {
+		end := start + search.ComputeStageLength(scopes[start:])
+		r.countStage(scopes[start:end], results[start:], maxVerificationAge)
+		start = end
 	}
 }
 
@@ -210,7 +237,7 @@ func (r *Reader) refreshDuringQuery() error {
 
 func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
 	for i := range scopes {
-		results[i] = CountResult{AttestorEpoch: r.attestorEpoch}
+		results[i] = CountResult{AttestorEpoch: r.attestorEpoch, Checkpoint: r.mappedCheckpoint}
 		if err := r.checkCovered(&scopes[i]); err != nil {
 			results[i] = CountResult{Err: err}
 		}

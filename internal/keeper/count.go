@@ -79,6 +79,13 @@ func (k *keeper) countInIndex(ctx context.Context, state *snapshot, scope claim.
 	if total[0].AttestorEpoch < state.GetUnfreezeEpoch() {
 		return nil, 0, fmt.Errorf("the index is of attestor epoch %d, before the unfreeze to epoch %d; rebuild it", total[0].AttestorEpoch, state.GetUnfreezeEpoch())
 	}
+	commonHeight, err := remote.NewAttestedBlocks(k.sources, k.Genesis.Source, state.checkpoint).FindCommonHeight(ctx, total[0].Checkpoint)
+	if err != nil {
+		return nil, 0, err
+	}
+	if commonHeight < scope.ThroughHeight {
+		return nil, 0, fmt.Errorf("the index's checkpoint %d is below height %d", commonHeight, scope.ThroughHeight)
+	}
 	eventCount := 0
 	for _, entry := range heights {
 		counts = append(counts, blockCount{height: entry.Height, eventCount: int(entry.Count), matchCount: int(entry.Count)})

@@ -87,9 +87,9 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	if batch.kind == settledWork {
 		defer s.Indexes.acquireBackgroundSlot()()
 	}
-	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
+	checker := s.takeChecker()
 	defer checker.returnToPool()
-	for i, checked := range checker.checkClaims(ctx, batch.claims) {
+	for i, checked := range checker.checkClaims(ctx, batch.claims, comparisonWaitTimeout) {
 		switch sealed := &batch.claims[i]; {
 		case checked.surplus > 0:
 			if sealed.surplus, sealed.isCounted = checked.surplus, checked.isCounted; sealed.needsEvidence() {
@@ -104,9 +104,9 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 
 // recountClaim counts a disputed claim again, because the count that disputed it may have been wrong.
 func (s *sweeper) recountClaim(ctx context.Context, disputed sealedClaim) checkResult {
-	checker := s.Indexes.takeChecker(s.Genesis.Source.ID, s.Key != nil)
+	checker := s.takeChecker()
 	defer checker.returnToPool()
-	return checker.checkClaims(ctx, []sealedClaim{disputed})[0]
+	return checker.checkClaims(ctx, []sealedClaim{disputed}, queryTimeout)[0]
 }
 
 // countCheckedClaims counts each claim once, although both sweepers check a series claim.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/watcher"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -28,15 +29,16 @@ func (c handlerClient) Do(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), nil
 }
 
-// buildIndex indexes the fixture's chain. flipBit toggles a bit of the wallet's address in the index's only file.
-func (f *fixture) buildIndex() (reader *index.Reader, flipBit func()) {
+// buildIndex indexes chain. flipBit toggles a bit of the wallet's address in the index's only file.
+func (f *fixture) buildIndex(chain *ledgertest.Chain) (reader *index.Reader, flipBit func()) {
 	directory := f.TempDir()
-	writer, err := index.OpenWriter(f.Context(), index.WriterConfig{Directory: directory, Source: f.chain.Source})
+	writer, err := index.OpenWriter(f.Context(), index.WriterConfig{Directory: directory, Source: chain.Source})
 	require.NoError(f, err)
 	f.Cleanup(func() { require.NoError(f, writer.Close()) })
-	for block := new(ledger.Block); f.chain.ReadBlock(writer.NextHeight(), block) == nil; {
+	for block := new(ledger.Block); chain.ReadBlock(writer.NextHeight(), block) == nil; {
 		require.NoError(f, writer.Append(block))
 	}
+	require.NoError(f, writer.SetCheckpoint(chain.SignCheckpoint(writer.NextHeight()-1).Checkpoint, chain.Attestors))
 	coverage, err := writer.GetCoverage(f.Context())
 	require.NoError(f, err)
 	path := filepath.Join(directory, coverage.Segments[0].Name)
@@ -57,7 +59,7 @@ func TestBitFlipInAPageThatWasReadPassesNoClaim(t *testing.T) {
 	for name, isServed := range map[string]bool{"local index": false, "served index": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
-				reader, flipBit := f.buildIndex()
+				reader, flipBit := f.buildIndex(f.chain)
 				server := remote.NewServerHandler(reader, prometheus.NewRegistry())
 				if f.config.Indexes = new(watcher.IndexSet); isServed {
 					f.config.Indexes.Add(name, remote.NewClient(handlerClient{server}, "http://index.test"))

@@ -36,6 +36,7 @@ func scanChain(chain *ledgertest.Chain, scope claim.Scope) []ledger.Position {
 type fakeIndex struct {
 	index.Index
 	chain         *ledgertest.Chain
+	checkpoint    atomic.Pointer[ledger.Checkpoint]
 	missingHeight uint64
 	headHeight    atomic.Uint64
 	// scopeLatency is the time to count one scope.
@@ -62,7 +63,7 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 	}
 	time.Sleep(f.scopeLatency * time.Duration(len(scopes)))
 	for i, scope := range scopes {
-		results[i] = index.CountResult{Count: uint64(len(f.scanPositions(scope)))}
+		results[i] = index.CountResult{Count: uint64(len(f.scanPositions(scope))), Checkpoint: f.checkpoint.Load()}
 		if scope.ThroughHeight > f.headHeight.Load() {
 			results[i] = index.CountResult{Err: apierror.New(apierror.RangeNotCovered, "past the head")}
 		}
@@ -147,6 +148,7 @@ type fakeRegistry struct {
 	filter                         *claim.Filter
 	designated                     []string
 	commitLatency, evidenceLatency time.Duration
+	linearizableReadLatency        time.Duration
 	lacksQuorum                    atomic.Bool
 	refutationCount                atomic.Int64
 
@@ -223,8 +225,13 @@ func (f *fakeRegistry) readResponse(firstSequence uint64, isSeriesOnly bool) *bc
 	return response
 }
 
-func (f *fakeRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
-	response := &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex()}
+func (f *fakeRegistry) GetRegistry(ctx context.Context, request *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+	if request.GetConsistency() == nil && f.linearizableReadLatency > 0 {
+		if err := wait.Sleep(ctx, f.linearizableReadLatency); err != nil {
+			return nil, err
+		}
+	}
+	response := &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex(), RegistryEpoch: readLocked(f, &f.epoch), Checkpoint: readLocked(f, &f.checkpoint).ToProto()}
 	for _, address := range readLocked(f, &f.designated) {
 		progress := &bcrv1.WatcherProgress{Watcher: address, CommitIndex: readLocked(f, &f.watermark), SeriesCommitIndex: readLocked(f, &f.seriesWatermark)}
 		response.DesignatedWatchers = append(response.DesignatedWatchers, progress)

@@ -34,8 +34,9 @@ type IndexSet struct {
 	// every index is one local directory, since a remote count does not occupy a processor.
 	backgroundSlots chan struct{}
 	// evidenceSlots bounds the searches for late evidence, which share the indexes and sources with refutations.
-	evidenceSlots *semaphore.Weighted
-	splitBlocks   *splitBlockCache
+	evidenceSlots   *semaphore.Weighted
+	splitBlocks     *splitBlockCache
+	comparisonCache *comparisonCache
 }
 
 type namedIndex struct {
@@ -45,6 +46,8 @@ type namedIndex struct {
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
+	// failedComparison is the latest one that found no link from the index's checkpoint to the registry's, or nil.
+	failedComparison atomic.Pointer[chainComparison]
 }
 
 // isSkipped reports whether the index is paused, unless no other index can replace it.
@@ -53,7 +56,7 @@ func (n *namedIndex) isSkipped(isRequired bool) bool { return !isRequired && n.i
 // Add adds an index. name identifies it in errors.
 func (s *IndexSet) Add(name string, added index.Index) {
 	s.indexes = append(s.indexes, &namedIndex{Monitor: index.Monitor{Index: added}, name: name})
-	s.evidenceSlots, s.splitBlocks = semaphore.NewWeighted(maxEvidenceSearches), newSplitBlockCache()
+	s.evidenceSlots, s.splitBlocks, s.comparisonCache = semaphore.NewWeighted(maxEvidenceSearches), newSplitBlockCache(), newComparisonCache()
 	if _, isLocal := added.(*index.Reader); !isLocal {
 		s.backgroundSlots = nil
 	} else if len(s.indexes) == 1 {
@@ -86,8 +89,10 @@ func (s *IndexSet) CheckTrusted(ctx context.Context) error {
 
 // checkResult combines what the indexes say about one claim. A surplus outranks isComplete.
 type checkResult struct {
-	// isComplete reports that an index that is not faulty counted exactly the members.
+	// isComplete reports that an index that is not faulty counted exactly the members, in blocks of the registry's chain.
 	isComplete bool
+	// comparison is that of an exact count whose blocks are not yet proven to be of that chain, or nil.
+	comparison *chainComparison
 	// isCounted reports that an index that can pass claims has counted, so that surplus is not too low.
 	isCounted bool
 	// lacksCount reports that an index did not count the claim.
@@ -110,7 +115,8 @@ func (r checkResult) endsDispute() bool { return r.isComplete && r.surplus == 0 
 
 var errFaultyIndex = errors.New("the index is faulty")
 
-func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) {
+// addCount reports whether count passes the claim, provided that its blocks are the registry's.
+func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) (isExact bool) {
 	expectedCount, err := sealed.getExpectedCount()
 	r.isCounted = r.isCounted || canPass && err == nil && count.Err == nil && count.AttestorEpoch >= sealed.unfreezeEpoch && !source.isFaulty.Load()
 	r.lacksCount = r.lacksCount || count.Err != nil
@@ -128,13 +134,15 @@ func (r *checkResult) addCount(source *namedIndex, count index.CountResult, seal
 		r.err = errFaultyIndex
 	case count.Count < expectedCount:
 		r.undercountingIndex = source
-	case canPass:
-		r.isComplete = true
+	default:
+		return canPass
 	}
+	return false
 }
 
 // checker holds the buffers for checking one batch.
 type checker struct {
+	watcher  *Watcher
 	indexes  []*namedIndex
 	sourceID common.Hash
 	// isSigning restricts passing claims to the first index, so that a watermark never rests on a foreign one.
@@ -142,26 +150,29 @@ type checker struct {
 	scopes    []claim.Scope
 	counts    []index.CountResult
 	results   []checkResult
+	// comparison is the latest one of the batch, whose claims mostly share it.
+	comparison *chainComparison
 }
 
 // checkerPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
 var checkerPool = sync.Pool{New: func() any { return new(checker) }}
 
 // takeChecker returns a checker from checkerPool.
-func (s *IndexSet) takeChecker(sourceID common.Hash, isSigning bool) *checker {
+func (w *Watcher) takeChecker() *checker {
 	taken := checkerPool.Get().(*checker)
-	taken.indexes, taken.sourceID, taken.isSigning = s.indexes, sourceID, isSigning
+	taken.watcher, taken.indexes, taken.sourceID, taken.isSigning = w, w.Indexes.indexes, w.Genesis.Source.ID, w.Key != nil
 	return taken
 }
 
 // returnToPool returns c to checkerPool, without its references to filters and claims.
 func (c *checker) returnToPool() {
 	clear(c.scopes)
+	c.watcher, c.comparison = nil, nil
 	checkerPool.Put(c)
 }
 
-// checkClaims returns one result per claim, valid until the next call.
-func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []checkResult {
+// checkClaims returns one result per claim, valid until the next call. It waits for a comparison until comparisonTimeout after its start.
+func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, comparisonTimeout time.Duration) []checkResult {
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
@@ -178,8 +189,13 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim) []check
 		}
 		c.countEvents(ctx, source)
 		for i, count := range c.counts {
-			c.results[i].addCount(source, count, &claims[i], position == 0 || !c.isSigning)
+			if result := &c.results[i]; result.addCount(source, count, &claims[i], position == 0 || !c.isSigning) && !result.isComplete {
+				c.addComparison(ctx, result, source, count.Checkpoint, &claims[i])
+			}
 		}
+	}
+	for i := range claims {
+		c.results[i].waitForComparison(&claims[i], comparisonTimeout)
 	}
 	return c.results
 }

@@ -26,6 +26,7 @@ type sealedClaim struct {
 	filter *claim.Filter
 	// unfreezeEpoch is the lowest attestor epoch of an index that can show the claim complete.
 	unfreezeEpoch uint64
+	registryEpoch uint64
 	// surplus is the excess of an index's count over the member count.
 	surplus uint64
 	// isCounted is that of the checkResult from which surplus came.
@@ -35,6 +36,8 @@ type sealedClaim struct {
 	isAssigned bool
 	// split is set once the watcher has begun to read the blocks in which the claim begins or ends.
 	split *splitCount
+	// comparison is that of the checkpoint of an earlier count that equaled the member count, or nil.
+	comparison *chainComparison
 }
 
 func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }
@@ -72,7 +75,7 @@ func (m *feedMessage) getFirstSequence() uint64 { return m.GetNextSequence() - u
 func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRecord, firstIndex int) []sealedClaim {
 	for i := firstIndex; i < len(records); i++ {
 		claims = append(claims, sealedClaim{
-			SweepRecord: records[i], filter: m.filters[i], unfreezeEpoch: m.GetUnfreezeEpoch(),
+			SweepRecord: records[i], filter: m.filters[i], unfreezeEpoch: m.GetUnfreezeEpoch(), registryEpoch: m.GetRegistryEpoch(),
 			status: statusOpen, isAssigned: i >= len(m.filters)-int(m.GetAssignedCount()),
 		})
 	}

@@ -42,11 +42,13 @@ func (s *feedStatus) checkFlowing() error {
 // index covers dueHeight and none has proven faulty. The watchers share their sources and indexes.
 func CheckReady(ctx context.Context, dueHeight uint64, watchers ...*Watcher) (problem, indexProblem error) {
 	var feedErr error
+	isSigning := false
 	for _, checked := range watchers {
+		isSigning = isSigning || checked.Key != nil
 		feedErr = cmp.Or(feedErr, checked.fullFeed.checkFlowing(), checked.seriesFeed.checkFlowing())
 	}
 	shared := watchers[0].Config
-	return errors.Join(feedErr, shared.probeSources(ctx)), errors.Join(shared.probeIndexes(ctx, dueHeight), shared.Indexes.CheckTrusted(ctx))
+	return errors.Join(feedErr, shared.probeSources(ctx)), errors.Join(shared.probeIndexes(ctx, dueHeight, isSigning), shared.Indexes.CheckTrusted(ctx))
 }
 
 // warnUntilReady reveals a wrong URL or directory before a false claim depends on it.
@@ -77,7 +79,7 @@ func (c Config) probeSources(ctx context.Context) (failures error) {
 }
 
 // probeIndexes counts an arbitrary term in the block at dueHeight or the source's first, on every shard.
-func (c Config) probeIndexes(ctx context.Context, dueHeight uint64) error {
+func (c Config) probeIndexes(ctx context.Context, dueHeight uint64, isSigning bool) error {
 	filter, err := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err != nil {
 		return err
@@ -87,11 +89,12 @@ func (c Config) probeIndexes(ctx context.Context, dueHeight uint64) error {
 	scopes := []claim.Scope{{SourceID: source.ID, FromHeight: height, ThroughHeight: height, Filter: filter}}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	for _, probed := range c.Indexes.indexes {
+	for position, probed := range c.Indexes.indexes {
 		for shardIndex, subject := range index.SampleShardSubjects(probed.Index) {
 			scopes[0].Subject = &subject
-			if probed.CountEvents(ctx, scopes, results); results[0].Err != nil {
-				return fmt.Errorf("index %s, shard %d: %w", probed.name, shardIndex, results[0].Err)
+			probed.CountEvents(ctx, scopes, results)
+			if err := cmp.Or(results[0].Err, probed.checkCheckpoint(results[0].Checkpoint, position == 0 && isSigning)); err != nil {
+				return fmt.Errorf("index %s, shard %d: %w", probed.name, shardIndex, err)
 			}
 		}
 		if err := probeUnlistedShards(ctx, probed, scopes[0]); err != nil {

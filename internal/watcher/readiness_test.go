@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/watcher"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -62,7 +63,7 @@ type singleShard struct {
 
 func (s singleShard) CountEvents(_ context.Context, scopes []claim.Scope, results []index.CountResult) {
 	for i, scope := range scopes {
-		if results[i] = (index.CountResult{}); segment.SelectShard(scope.Subject, s.shard.Count) != s.shard.Index {
+		if results[i] = (index.CountResult{Checkpoint: new(ledger.Checkpoint)}); segment.SelectShard(scope.Subject, s.shard.Count) != s.shard.Index {
 			results[i].Err = errors.New("another shard")
 		}
 	}

@@ -45,7 +45,8 @@ func (w *Watcher) countSplitBlocks(ctx context.Context, scope claim.Scope, check
 	shared := w.Indexes.splitBlocks
 	return index.CountSplitBlocks(scope, func(wholeBlock claim.Scope) ([]uint32, error) {
 		height := wholeBlock.FromHeight
-		key := fmt.Sprint(checkpoint.AttestorEpoch, height, wholeBlock.Filter.Hash())
+		// An attestor epoch would not identify the chain, since a restore allows its reuse.
+		key := fmt.Sprint(checkpoint.HeadersRoot, height, wholeBlock.Filter.Hash())
 		result, err, _ := shared.downloads.Do(key, func() (any, error) {
 			logIndexes, isCached := shared.logIndexes.Get(key)
 			if isCached {

@@ -62,11 +62,16 @@ type Watcher struct {
 	undesignatedWarning  sync.Once
 	sourceSet            *client.SourceSet
 	fullFeed, seriesFeed feedStatus
+	// comparisonSources is separate from sourceSet, because a forked index makes an honest source's proof look invalid.
+	comparisonSources *client.SourceSet
 }
 
 // New returns a watcher. Call Run once.
 func New(config Config) *Watcher {
-	return &Watcher{Config: config, sourceSet: client.NewSourceSet(config.Sources...), metrics: config.Metrics.bindWatcher(config.Payee), warnings: rate.Sometimes{Interval: warningInterval}}
+	return &Watcher{
+		Config: config, sourceSet: client.NewSourceSet(config.Sources...), comparisonSources: client.NewSourceSet(config.Sources...),
+		metrics: config.Metrics.bindWatcher(config.Payee), warnings: rate.Sometimes{Interval: warningInterval},
+	}
 }
 
 // Run watches the registry until ctx ends, and then returns nil. It waits through every outage.

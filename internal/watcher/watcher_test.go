@@ -91,6 +91,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 func (f *fixture) addIndex() *fakeIndex {
 	added := &fakeIndex{chain: f.chain}
 	added.headHeight.Store(headHeight)
+	added.checkpoint.Store(new(f.registry.checkpoint))
 	f.config.Indexes.Add("fake", added)
 	return added
 }

@@ -53,10 +53,14 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 	return writer.SetCheckpoint(b.Checkpoint, b.attestors)
 }
 
-// bindFirstCheckpoint binds an index that has blocks but no checkpoint. If it was started before the attestors' epoch,
-// retired attestors may have signed any of its blocks, so its segments are verified.
+// bindFirstCheckpoint binds an index that has blocks but no checkpoint. Its segments are verified, unless the registry shows
+// that no other attestors can have signed any of its blocks.
 func (b *AttestedBlocks) bindFirstCheckpoint(ctx context.Context, writer *index.Writer, coverage index.Coverage, onProgress func(index.Progress)) error {
-	needsVerification := !isStartedInEpoch(coverage, b.Checkpoint.AttestorEpoch)
+	registry, err := b.upstream.readRegistry(ctx)
+	if err != nil {
+		return err
+	}
+	needsVerification := !isStartedInEpoch(coverage, registry)
 	if needsVerification {
 		if err := writer.SuspendUnconfirmedBlocks(nil, nil); err != nil {
 			return err
@@ -73,10 +77,11 @@ func (b *AttestedBlocks) bindFirstCheckpoint(ctx context.Context, writer *index.
 			return err
 		}
 	}
-	if err := writer.SetCheckpoint(b.Checkpoint, b.attestors); err != nil {
+	// The checkpoint is stored last, because without a registry nothing else would end the suspension after a crash.
+	if err := writer.ResumeBlocks(); err != nil {
 		return err
 	}
-	return writer.ResumeBlocks()
+	return writer.SetCheckpoint(b.Checkpoint, b.attestors)
 }
 
 // replaceChain empties an index of another chain, unless the same attestors signed both chains.
@@ -97,6 +102,26 @@ func (b *AttestedBlocks) bindEmptyIndex(writer *index.Writer) error {
 		return err
 	}
 	return writer.SetCheckpoint(b.Checkpoint, b.attestors)
+}
+
+// ErrNoCheckpoint is the error for a count whose blocks cannot be compared with a registry's.
+var ErrNoCheckpoint = apierror.New(apierror.RangeNotCovered, "the index names no checkpoint; upgrade its server, or run its writer")
+
+// FindCommonHeight returns the height through which the blocks of indexed are proven to be those of b.Checkpoint. indexed
+// is the checkpoint of an index.CountResult. The reason is CheckpointMismatch if the two are of different chains.
+func (b *AttestedBlocks) FindCommonHeight(ctx context.Context, indexed *ledger.Checkpoint) (uint64, error) {
+	if indexed == nil {
+		return 0, ErrNoCheckpoint
+	}
+	isSameChain, err := b.compareCheckpoint(ctx, *indexed)
+	if err != nil {
+		return 0, fmt.Errorf("no source links the index's checkpoint %d to the registry's checkpoint %d: %w", indexed.Height, b.Checkpoint.Height, err)
+	}
+	if !isSameChain {
+		return 0, apierror.New(apierror.CheckpointMismatch, "the index's checkpoint %d is of another chain than the registry's checkpoint %d; rebuild the index",
+			indexed.Height, b.Checkpoint.Height)
+	}
+	return min(indexed.Height, b.Checkpoint.Height), nil
 }
 
 // compareCheckpoint reports whether the lower one of b.Checkpoint and other is a prefix of the higher one.

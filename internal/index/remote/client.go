@@ -17,6 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -77,8 +78,16 @@ func (c *Client) countBatch(ctx context.Context, request *bcrv1.CountEventsReque
 	if len(response.GetCounts()) != len(results) {
 		return c.newMalformedError("list of counts")
 	}
+	var checkpoint *ledger.Checkpoint
+	if response.GetCheckpoint() != nil {
+		parsed, err := ledger.CheckpointFromProto(response.GetCheckpoint())
+		if err != nil {
+			return c.newMalformedError("checkpoint")
+		}
+		checkpoint = &parsed
+	}
 	for i, count := range response.GetCounts() {
-		results[i] = index.CountResult{Count: count, AttestorEpoch: response.GetAttestorEpoch()}
+		results[i] = index.CountResult{Count: count, AttestorEpoch: response.GetAttestorEpoch(), Checkpoint: checkpoint}
 	}
 	for _, failure := range response.GetErrors() {
 		if failure.GetScopeIndex() >= uint32(len(results)) {

@@ -52,6 +52,9 @@ func (h *handler) countBatch(ctx context.Context, request *bcrv1.CountEventsRequ
 		response.Counts[i] = result.Count
 		if result.Err == nil {
 			response.AttestorEpoch = min(response.AttestorEpoch, result.AttestorEpoch)
+			if response.Checkpoint == nil && result.Checkpoint != nil {
+				response.Checkpoint = result.Checkpoint.ToProto()
+			}
 		} else {
 			failure := apierror.From(result.Err)
 			response.Errors = append(response.Errors,

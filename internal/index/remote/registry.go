@@ -32,21 +32,16 @@ func ParseRegistryChain(state *bcrv1.GetRegistryResponse) (*index.RegistryChain,
 // CompareWithRegistry suspends the blocks of writer that may be of another chain than the registry's, and resumes the
 // others. It changes nothing unless a registry answers and is not frozen. It may run during a build.
 func (u *Upstream) CompareWithRegistry(ctx context.Context, writer *index.Writer) error {
-	if u.GetRegistry == nil {
-		return nil
-	}
-	readCtx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	state, err := u.GetRegistry(readCtx, &bcrv1.GetRegistryRequest{})
-	if err != nil {
-		return fmt.Errorf("read the registry's checkpoint: %w", err)
+	state, err := u.readRegistry(ctx)
+	if state == nil {
+		return err
 	}
 	registry, err := ParseRegistryChain(state)
 	if registry == nil {
 		return err
 	}
 	if writer.GetCheckpoint() == nil {
-		if coverage, err := writer.GetCoverage(ctx); err != nil || isStartedInEpoch(coverage, registry.Attestors.Epoch) {
+		if coverage, err := writer.GetCoverage(ctx); err != nil || isStartedInEpoch(coverage, state) {
 			return err
 		}
 	}
@@ -57,7 +52,22 @@ func (u *Upstream) CompareWithRegistry(ctx context.Context, writer *index.Writer
 	})
 }
 
-// isStartedInEpoch reports whether an index cannot have taken blocks from the attestors of any epoch before epoch.
-func isStartedInEpoch(coverage index.Coverage, epoch uint64) bool {
-	return max(coverage.AttestorEpoch, 1) == max(epoch, 1)
+// readRegistry returns nil without an error if u has no registry.
+func (u *Upstream) readRegistry(ctx context.Context) (state *bcrv1.GetRegistryResponse, err error) {
+	if u.GetRegistry == nil {
+		return state, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	if state, err = u.GetRegistry(ctx, &bcrv1.GetRegistryRequest{}); err != nil {
+		return nil, fmt.Errorf("read the registry's checkpoint: %w", err)
+	}
+	return state, nil
+}
+
+// isStartedInEpoch reports whether an index can have taken blocks only from the current attestors of registry, which may
+// be nil. An epoch number shows that only in the first registry epoch, because a restore allows the number's reuse.
+func isStartedInEpoch(coverage index.Coverage, registry *bcrv1.GetRegistryResponse) bool {
+	_, attestors, err := ledger.SourceFromProto(registry.GetSource())
+	return err == nil && registry.GetRegistryEpoch() == 1 && max(coverage.AttestorEpoch, 1) == max(attestors.Epoch, 1)
 }

@@ -8,18 +8,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// compareWithRegistry compares writer with a registry that has the attestors of chain, and has committed it through committedHeight.
-func compareWithRegistry(t *testing.T, writer *index.Writer, chain *ledgertest.Chain, committedHeight uint64) {
-	upstream := newUpstream(&fakeSource{chain: chain})
+// newRegistryUpstream has a registry with the attestors of the source's chain, which it has committed through committedHeight.
+func newRegistryUpstream(source *fakeSource, registryEpoch, committedHeight uint64) *Upstream {
+	chain, upstream := source.chain, newUpstream(source)
 	upstream.GetRegistry = func(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
-		return &bcrv1.GetRegistryResponse{Source: chain.Source.ToProto(chain.Attestors), Checkpoint: chain.SignCheckpoint(committedHeight).Checkpoint.ToProto()}, nil
+		return &bcrv1.GetRegistryResponse{
+			RegistryEpoch: registryEpoch, Source: chain.Source.ToProto(chain.Attestors), Checkpoint: chain.SignCheckpoint(committedHeight).Checkpoint.ToProto(),
+		}, nil
 	}
-	require.NoError(t, upstream.CompareWithRegistry(t.Context(), writer))
+	return upstream
+}
+
+func compareWithRegistry(t *testing.T, writer *index.Writer, chain *ledgertest.Chain, committedHeight uint64) {
+	require.NoError(t, newRegistryUpstream(&fakeSource{chain: chain}, 1, committedHeight).CompareWithRegistry(t.Context(), writer))
 }
 
 // countThrough returns the error of a count through height by another reader of directory.
@@ -97,9 +105,52 @@ func TestIndexWithoutACheckpointIsVerifiedOnlyAfterARotation(t *testing.T) {
 			writer, source := openWriter(t, chain, directory, index.Shard{}), &fakeSource{chain: chain}
 			compareWithRegistry(t, writer, chain, 170)
 			require.Equal(t, test.epoch == 1, countThrough(t, directory, 170) == nil)
-			require.NoError(t, catchUp(t, source, writer))
+			follower := &Follower{Upstream: newRegistryUpstream(source, 1, 170), Writer: writer}
+			require.NoError(t, follower.catchUp(t.Context(), client.Source{SourceServiceClient: source}))
 			requireEventOfBlock170(t, chain, writer.Reader)
 			require.Equal(t, test.epoch == 1, source.refusalCount.Load() == 0, "each GetBlocks call decrements refusalCount")
 		})
+	}
+}
+
+func TestForkWithoutACheckpointIsReplacedIfItsEpochMayBeReused(t *testing.T) {
+	for name, hasRegistry := range map[string]bool{"restored registry": true, "no registry": false} {
+		t.Run(name, func(t *testing.T) {
+			chain, fork := newForkedChains()
+			directory := t.TempDir()
+			require.NoError(t, buildIndex(t, fork, directory, index.Shard{}).Close())
+			require.NoError(t, os.Remove(filepath.Join(directory, "checkpoint.json")))
+			chain.Attestors.PublicKeys = chain.Attestors.PublicKeys[:chain.Attestors.Threshold]
+			source := &fakeSource{chain: chain}
+			follower := &Follower{Upstream: newUpstream(source), Writer: openWriter(t, chain, directory, index.Shard{})}
+			if hasRegistry {
+				follower.Upstream = newRegistryUpstream(source, 2, 170)
+				require.NoError(t, follower.Upstream.CompareWithRegistry(t.Context(), follower.Writer))
+				require.ErrorContains(t, countThrough(t, directory, 170), "suspended")
+			}
+			require.NoError(t, follower.catchUp(t.Context(), client.Source{SourceServiceClient: source}))
+			requireEventOfBlock170(t, chain, follower.Writer.Reader)
+		})
+	}
+}
+
+func TestAllCountsOfABatchNameTheCheckpointOfTheirBlocks(t *testing.T) {
+	chain, fork := newForkedChains()
+	directory := t.TempDir()
+	writer := buildIndex(t, fork, directory, index.Shard{})
+	reader, err := index.OpenReader(t.Context(), directory)
+	require.NoError(t, err)
+	defer reader.Close()
+	chain.Attestors.Epoch = 2
+	chain.AddBlock()
+	require.NoError(t, catchUp(t, &fakeSource{chain: chain}, writer))
+
+	// Only the second scope is outside the fork that reader has mapped.
+	scopes, results := []claim.Scope{newScope(t, chain, 0), newScope(t, chain, 0)}, make([]index.CountResult, 2)
+	scopes[0].ThroughHeight, scopes[1].ThroughHeight = 170, 171
+	reader.CountEvents(t.Context(), scopes, results)
+	for _, result := range results {
+		require.EqualValues(t, 11, result.Count)
+		require.Equal(t, writer.GetCheckpoint(), result.Checkpoint)
 	}
 }

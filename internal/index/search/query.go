@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 // A stage is long enough to hide the latency of memory, and short enough for its lines to stay in the cache.
@@ -24,7 +25,9 @@ type CountResult struct {
 	Count uint64
 	// AttestorEpoch is that of the index at the time of the count.
 	AttestorEpoch uint64
-	Err           error
+	// Checkpoint is the one to which the counted blocks through its height lead, or nil if the index has none. It is read-only.
+	Checkpoint *ledger.Checkpoint
+	Err        error
 }
 
 // Target is a segment with the caches of its queries. It is safe for concurrent use.

@@ -91,6 +91,8 @@ type CountEventsResponse struct {
 	Errors []*CountError `protobuf:"bytes,2,rep,name=errors,proto3" json:"errors,omitempty"`
 	// As in GetCoverageResponse. It has no meaning if every scope failed.
 	AttestorEpoch uint64 `protobuf:"varint,3,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
+	// The checkpoint to which the counted blocks lead, as far as they are not above it. Absent if the index has none.
+	Checkpoint    *Checkpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *CountEventsResponse) GetAttestorEpoch() uint64 {
 		return x.AttestorEpoch
 	}
 	return 0
+}
+
+func (x *CountEventsResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
 }
 
 // CountError is why one scope of a batch has no count.
@@ -613,11 +622,14 @@ const file_bcr_v1_index_proto_rawDesc = "" +
 	"\x12CountEventsRequest\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x18\n" +
 	"\afilters\x18\x02 \x03(\fR\afilters\x12\x16\n" +
-	"\x06scopes\x18\x03 \x01(\fR\x06scopes\"\x80\x01\n" +
+	"\x06scopes\x18\x03 \x01(\fR\x06scopes\"\xb4\x01\n" +
 	"\x13CountEventsResponse\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12*\n" +
 	"\x06errors\x18\x02 \x03(\v2\x12.bcr.v1.CountErrorR\x06errors\x12%\n" +
-	"\x0eattestor_epoch\x18\x03 \x01(\x04R\rattestorEpoch\"o\n" +
+	"\x0eattestor_epoch\x18\x03 \x01(\x04R\rattestorEpoch\x122\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
+	"checkpoint\"o\n" +
 	"\n" +
 	"CountError\x12\x1f\n" +
 	"\vscope_index\x18\x01 \x01(\rR\n" +
@@ -682,29 +694,31 @@ var file_bcr_v1_index_proto_goTypes = []any{
 	(*IndexSegment)(nil),            // 7: bcr.v1.IndexSegment
 	(*DownloadSegmentRequest)(nil),  // 8: bcr.v1.DownloadSegmentRequest
 	(*DownloadSegmentResponse)(nil), // 9: bcr.v1.DownloadSegmentResponse
-	(Reason)(0),                     // 10: bcr.v1.Reason
-	(*Scope)(nil),                   // 11: bcr.v1.Scope
-	(*HeightRange)(nil),             // 12: bcr.v1.HeightRange
+	(*Checkpoint)(nil),              // 10: bcr.v1.Checkpoint
+	(Reason)(0),                     // 11: bcr.v1.Reason
+	(*Scope)(nil),                   // 12: bcr.v1.Scope
+	(*HeightRange)(nil),             // 13: bcr.v1.HeightRange
 }
 var file_bcr_v1_index_proto_depIdxs = []int32{
 	2,  // 0: bcr.v1.CountEventsResponse.errors:type_name -> bcr.v1.CountError
-	10, // 1: bcr.v1.CountError.reason:type_name -> bcr.v1.Reason
-	11, // 2: bcr.v1.ListHeightsRequest.scope:type_name -> bcr.v1.Scope
-	7,  // 3: bcr.v1.GetCoverageResponse.segments:type_name -> bcr.v1.IndexSegment
-	12, // 4: bcr.v1.IndexSegment.heights:type_name -> bcr.v1.HeightRange
-	0,  // 5: bcr.v1.IndexService.CountEvents:input_type -> bcr.v1.CountEventsRequest
-	3,  // 6: bcr.v1.IndexService.ListHeights:input_type -> bcr.v1.ListHeightsRequest
-	5,  // 7: bcr.v1.IndexService.GetCoverage:input_type -> bcr.v1.GetCoverageRequest
-	8,  // 8: bcr.v1.IndexService.DownloadSegment:input_type -> bcr.v1.DownloadSegmentRequest
-	1,  // 9: bcr.v1.IndexService.CountEvents:output_type -> bcr.v1.CountEventsResponse
-	4,  // 10: bcr.v1.IndexService.ListHeights:output_type -> bcr.v1.ListHeightsResponse
-	6,  // 11: bcr.v1.IndexService.GetCoverage:output_type -> bcr.v1.GetCoverageResponse
-	9,  // 12: bcr.v1.IndexService.DownloadSegment:output_type -> bcr.v1.DownloadSegmentResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 1: bcr.v1.CountEventsResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	11, // 2: bcr.v1.CountError.reason:type_name -> bcr.v1.Reason
+	12, // 3: bcr.v1.ListHeightsRequest.scope:type_name -> bcr.v1.Scope
+	7,  // 4: bcr.v1.GetCoverageResponse.segments:type_name -> bcr.v1.IndexSegment
+	13, // 5: bcr.v1.IndexSegment.heights:type_name -> bcr.v1.HeightRange
+	0,  // 6: bcr.v1.IndexService.CountEvents:input_type -> bcr.v1.CountEventsRequest
+	3,  // 7: bcr.v1.IndexService.ListHeights:input_type -> bcr.v1.ListHeightsRequest
+	5,  // 8: bcr.v1.IndexService.GetCoverage:input_type -> bcr.v1.GetCoverageRequest
+	8,  // 9: bcr.v1.IndexService.DownloadSegment:input_type -> bcr.v1.DownloadSegmentRequest
+	1,  // 10: bcr.v1.IndexService.CountEvents:output_type -> bcr.v1.CountEventsResponse
+	4,  // 11: bcr.v1.IndexService.ListHeights:output_type -> bcr.v1.ListHeightsResponse
+	6,  // 12: bcr.v1.IndexService.GetCoverage:output_type -> bcr.v1.GetCoverageResponse
+	9,  // 13: bcr.v1.IndexService.DownloadSegment:output_type -> bcr.v1.DownloadSegmentResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_index_proto_init() }

@@ -1,0 +1,201 @@
+package watcher
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// An index can hold a fork, and its writer may not know that. So each count names the checkpoint of its blocks, and passes
+// a claim only once the watcher has proven that those blocks are the registry's.
+
+const (
+	// comparisonWaitTimeout is how long after its start a comparison may delay a batch. It then continues in the background.
+	comparisonWaitTimeout = 10 * time.Millisecond
+	// comparisonRetryInterval is the least time between the start of a failed comparison and that of the next one.
+	comparisonRetryInterval = 100 * time.Millisecond
+	comparisonCacheEntries  = 1024
+)
+
+var errComparisonPending = apierror.New(apierror.RangeNotCovered, "the index's checkpoint is still being compared with the registry's")
+
+// comparisonKey has the epochs within which the registry's chain only grows, so that a result stays valid.
+type comparisonKey struct {
+	indexed                      ledger.Checkpoint
+	registryEpoch, unfreezeEpoch uint64
+}
+
+// chainComparison compares the checkpoint of an index with the registry's. commonHeight and err are valid once done is closed.
+type chainComparison struct {
+	comparisonKey
+	startTime    time.Time
+	done         chan struct{}
+	commonHeight uint64
+	err          error
+}
+
+func (c *chainComparison) isDone() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// checkHeight returns nil if the indexed blocks through height are proven to be the registry's. The reason of an error is
+// RangeNotCovered, with which the watcher drops the claim if it is void. c may be nil.
+func (c *chainComparison) checkHeight(height uint64) error {
+	switch {
+	case c == nil || !c.isDone():
+		return errComparisonPending
+	case c.err != nil:
+		return apierror.New(apierror.RangeNotCovered, "%v", c.err)
+	case height > c.commonHeight:
+		return apierror.New(apierror.RangeNotCovered, "the index is proven to have the registry's blocks only through height %d", c.commonHeight)
+	default:
+		return nil
+	}
+}
+
+// hasFailed reports whether c has ended without a proof for height.
+func (c *chainComparison) hasFailed(height uint64) bool {
+	return c.isDone() && (c.err != nil || height > c.commonHeight)
+}
+
+// needsRepeat reports whether another comparison of the same key may prove height, although c has not.
+func (c *chainComparison) needsRepeat(height uint64) bool {
+	return c.hasFailed(height) && height <= c.indexed.Height && (c.err == nil || time.Since(c.startTime) >= comparisonRetryInterval)
+}
+
+// waitUntil returns at deadline, or as soon as c is done.
+func (c *chainComparison) waitUntil(deadline time.Time) {
+	if !c.isDone() && time.Now().Before(deadline) {
+		select {
+		case <-c.done:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+}
+
+// comparisonCache lets the watchers of a process compare each checkpoint once.
+type comparisonCache struct {
+	// mutex makes a lookup and the start of a missing comparison atomic.
+	mutex       sync.Mutex
+	comparisons *cache.Cache[comparisonKey, *chainComparison]
+}
+
+func newComparisonCache() *comparisonCache {
+	return &comparisonCache{comparisons: cache.New[comparisonKey, *chainComparison](comparisonCacheEntries)}
+}
+
+// startComparison returns the cached comparison of key, or starts one if that cannot prove height.
+func (w *Watcher) startComparison(ctx context.Context, source *namedIndex, key comparisonKey, height uint64) *chainComparison {
+	shared := w.Indexes.comparisonCache
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if cached, isCached := shared.comparisons.Get(key); isCached && !cached.needsRepeat(height) {
+		return cached
+	}
+	started := &chainComparison{comparisonKey: key, startTime: time.Now(), done: make(chan struct{})}
+	shared.comparisons.Add(key, started, 1)
+	go func() {
+		defer close(started.done)
+		started.commonHeight, started.err = w.findCommonHeight(ctx, key)
+		source.recordComparison(started)
+	}()
+	return started
+}
+
+func (w *Watcher) findCommonHeight(ctx context.Context, key comparisonKey) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	// The read is linearizable, so it follows the unfreeze to key.unfreezeEpoch.
+	registry, err := w.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return 0, fmt.Errorf("read the registry's checkpoint: %w", err)
+	}
+	if registry.GetRegistryEpoch() != key.registryEpoch {
+		return 0, fmt.Errorf("registry_epoch is %d, but the claim is of epoch %d", registry.GetRegistryEpoch(), key.registryEpoch)
+	}
+	committed, err := ledger.CheckpointFromProto(registry.GetCheckpoint())
+	if err != nil {
+		return 0, err
+	}
+	return remote.NewAttestedBlocks(w.comparisonSources, w.Genesis.Source, committed).FindCommonHeight(ctx, &key.indexed)
+}
+
+// recordComparison keeps an ended comparison for checkCheckpoint, unless an outage was the cause of its failure.
+func (n *namedIndex) recordComparison(ended *chainComparison) {
+	if ended.err == nil {
+		if failed := n.failedComparison.Load(); failed != nil && failed.indexed == ended.indexed {
+			n.failedComparison.CompareAndSwap(failed, nil)
+		}
+		return
+	}
+	switch apierror.ReasonOf(ended.err) {
+	case apierror.CheckpointMismatch, apierror.InvalidProof, apierror.RangeNotCovered:
+		n.failedComparison.Store(ended)
+	default:
+	}
+}
+
+// checkCheckpoint returns an error if the checkpoint of a count in n is known to prevent it from passing claims.
+func (n *namedIndex) checkCheckpoint(indexed *ledger.Checkpoint, isRequired bool) error {
+	if indexed == nil && isRequired {
+		return remote.ErrNoCheckpoint
+	}
+	if failed := n.failedComparison.Load(); failed != nil && indexed != nil && failed.indexed == *indexed {
+		return failed.err
+	}
+	return nil
+}
+
+// addComparison notes that source has counted exactly the members of sealed, in blocks that lead to indexed.
+func (c *checker) addComparison(ctx context.Context, result *checkResult, source *namedIndex, indexed *ledger.Checkpoint, sealed *sealedClaim) {
+	if indexed == nil {
+		// The server of an earlier release names no checkpoint. That must not stop a watcher that only refutes.
+		if result.isComplete = result.isComplete || !c.isSigning; c.isSigning {
+			result.err = fmt.Errorf("index %s: %w", source.name, remote.ErrNoCheckpoint)
+		}
+		return
+	}
+	key, height := comparisonKey{*indexed, sealed.registryEpoch, sealed.unfreezeEpoch}, sealed.ThroughHeight
+	if c.comparison == nil || c.comparison.comparisonKey != key || c.comparison.needsRepeat(height) {
+		c.comparison = c.watcher.startComparison(ctx, source, key, height)
+	}
+	if c.comparison.checkHeight(height) == nil {
+		result.isComplete = true
+	} else if result.comparison == nil || !c.comparison.hasFailed(height) {
+		result.comparison = c.comparison
+	}
+}
+
+// waitForComparison sets r.isComplete if the comparison of r, or that of an earlier exact count of sealed, succeeds within
+// timeout of its start. The earlier one is kept, because the index's checkpoint may change faster than a comparison ends.
+func (r *checkResult) waitForComparison(sealed *sealedClaim, timeout time.Duration) {
+	if r.isComplete || r.comparison == nil || r.surplus > 0 {
+		return
+	}
+	height := sealed.ThroughHeight
+	if r.isComplete = sealed.comparison.checkHeight(height) == nil; r.isComplete {
+		return
+	}
+	r.comparison.waitUntil(r.comparison.startTime.Add(timeout))
+	err := r.comparison.checkHeight(height)
+	if r.isComplete = err == nil; r.isComplete {
+		return
+	}
+	if r.err = err; sealed.comparison == nil {
+		sealed.comparison = r.comparison
+	} else if sealed.comparison.hasFailed(height) {
+		r.err, sealed.comparison = sealed.comparison.checkHeight(height), r.comparison
+	}
+}

@@ -1,0 +1,128 @@
+package watcher_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/watcher"
+)
+
+// newEmptyFork returns a chain of the fixture's source that has no events.
+func newEmptyFork(lastHeight int) *ledgertest.Chain {
+	fork := ledgertest.NewChain(1)
+	for range lastHeight {
+		fork.AddBlock()
+	}
+	return fork
+}
+
+func TestIndexOfAForkPassesNoClaim(t *testing.T) {
+	for _, forkHeight := range []int{headHeight - 1, headHeight, headHeight + 1} {
+		for _, isServed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("height=%d,served=%t", forkHeight, isServed), func(t *testing.T) {
+				runWithFixture(t, func(f *fixture) {
+					f.chain.AddBlock()
+					reader, _ := f.buildIndex(newEmptyFork(forkHeight))
+					var forked index.Index = reader
+					if isServed {
+						forked = remote.NewClient(handlerClient{remote.NewServerHandler(reader, prometheus.NewRegistry())}, "http://index.test")
+					}
+					f.config.Indexes = new(watcher.IndexSet)
+					f.config.Indexes.Add("fork", forked)
+					f.sealClaim(statusOpen, 2)
+					f.startWatcher()
+					f.requireOutcome(0)
+					require.ErrorContains(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)), "the index's checkpoint")
+				})
+			})
+		}
+	}
+}
+
+func TestClaimIsRefutedOnceAForkedIndexIsReplaced(t *testing.T) {
+	for _, hasKey := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			if !hasKey {
+				f.config.Key = nil
+			}
+			f.index.missingHeight = 2
+			f.index.checkpoint.Store(new(newEmptyFork(headHeight).SignCheckpoint(headHeight).Checkpoint))
+			replacement := f.addIndex()
+			replacement.headHeight.Store(0)
+			f.sealClaim(statusOpen, 2)
+			f.startWatcher()
+			f.requireOutcome(0)
+			replacement.headHeight.Store(headHeight)
+			time.Sleep(10 * time.Second)
+			require.Equal(f, []uint64{1}, readLocked(f.registry, &f.registry.refuted))
+		})
+	}
+}
+
+func TestIndexWithoutACheckpointPassesNoClaim(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		checkpoint := f.index.checkpoint.Swap(nil)
+		f.sealClaim(statusOpen, 1)
+		f.startWatcher()
+		f.requireOutcome(0)
+		require.ErrorIs(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)), remote.ErrNoCheckpoint)
+		f.index.checkpoint.Store(checkpoint)
+		f.requireOutcome(1)
+	})
+}
+
+func TestIndexAtAnotherHeightPassesClaimsOnceASourceProvesItsChain(t *testing.T) {
+	for _, indexedHeight := range []uint64{headHeight - 1, headHeight + 1} {
+		runWithFixture(t, func(f *fixture) {
+			f.chain.AddBlock()
+			f.index.checkpoint.Store(new(f.chain.SignCheckpoint(indexedHeight).Checkpoint))
+			f.source.isWithholding.Store(true)
+			f.sealClaim(statusOpen, 1)
+			f.startWatcher()
+			f.requireOutcome(0)
+			f.source.isWithholding.Store(false)
+			f.requireOutcome(1)
+			require.NoError(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)))
+		})
+	}
+}
+
+func TestComparisonIsRepeatedForAClaimAboveItsCommonHeight(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		latest := f.registry.checkpoint
+		f.registry.checkpoint = f.chain.SignCheckpoint(1).Checkpoint
+		f.sealClaim(statusOpen, 1)
+		f.sealClaim(statusOpen, 2, 2)
+		f.startWatcher()
+		f.requireOutcome(1)
+		f.registry.mutex.Lock()
+		f.registry.checkpoint = latest
+		f.registry.mutex.Unlock()
+		f.requireOutcome(2)
+	})
+}
+
+func TestWatermarkAdvancesWhileCheckpointsChangeFasterThanComparisonsEnd(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const addedBlockCount = 200
+		for range addedBlockCount {
+			f.chain.AddBlock()
+		}
+		f.registry.linearizableReadLatency = 400 * time.Millisecond
+		f.sealClaim(statusOpen, 1)
+		f.startWatcher()
+		for offset := range uint64(addedBlockCount) {
+			f.index.checkpoint.Store(new(f.chain.SignCheckpoint(headHeight + offset).Checkpoint))
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.EqualValues(f, 1, readLocked(f.registry, &f.registry.watermark))
+	})
+}
