@@ -27,6 +27,10 @@ func (c *Client) addCommandID(next connect.UnaryFunc) connect.UnaryFunc {
 		if slices.Contains(unorderedProcedures, request.Spec().Procedure) {
 			return next(ctx, request)
 		}
+		if id, isSet := commandid.FromContext(ctx); isSet {
+			request.Header().Set(commandid.Header, id.String())
+			return next(ctx, request)
+		}
 		for {
 			current, err := c.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 			if err != nil {

@@ -173,15 +173,13 @@ func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
 		Short: "Change the limits on new claims; a limit that is not named stays",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			state, err := flags.fetchRegistry(command.Context())
-			if err != nil {
-				return err
-			}
-			limits := state.GetLimits()
-			overrideIfSet(command, "min-bond", &limits.MinBond, minBond)
-			overrideIfSet(command, "min-window", &limits.MinWindowMs, uint64(minWindow.Milliseconds()))
-			overrideIfSet(command, "max-window", &limits.MaxWindowMs, uint64(maxWindow.Milliseconds()))
-			return callAdmin(command, flags, "The limits are set", bcrv1connect.AdminServiceClient.SetLimits, &bcrv1.SetLimitsRequest{Limits: limits})
+			return updateSettings(command, flags, func(state *bcrv1.GetRegistryResponse) error {
+				limits := state.GetLimits()
+				overrideIfSet(command, "min-bond", &limits.MinBond, minBond)
+				overrideIfSet(command, "min-window", &limits.MinWindowMs, uint64(minWindow.Milliseconds()))
+				overrideIfSet(command, "max-window", &limits.MaxWindowMs, uint64(maxWindow.Milliseconds()))
+				return callAdmin(command, flags, "The limits are set", bcrv1connect.AdminServiceClient.SetLimits, &bcrv1.SetLimitsRequest{Limits: limits})
+			})
 		},
 	}
 	command.Flags().Uint64Var(&minBond, "min-bond", 0, "smallest bond `amount`")

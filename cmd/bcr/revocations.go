@@ -44,7 +44,7 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 		fmt.Fprintln(command.ErrOrStderr(), "The registry did not answer, so the revocations are those of the genesis files in --dir and of --genesis.")
 	}
 	if !merged.HasUnfreeze(unfreezeEpoch) {
-		return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated", layout.GenesisPath(), unfreezeEpoch)
+		return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated, or repeat that command", layout.GenesisPath(), unfreezeEpoch)
 	}
 	if signer, isUnrecorded := merged.FindUnrecordedRemoval(successions); isUnrecorded {
 		return fmt.Errorf("%s lacks the removal of signer %s: set --genesis to the file that bcr cluster remove updated, or repeat that command", layout.GenesisPath(), signer)

@@ -176,15 +176,13 @@ func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
 		Short: "Replace the designated keepers or relays, which have reserved capacity; a list that is not named stays",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			state, err := flags.fetchRegistry(command.Context())
-			if err != nil {
-				return err
-			}
-			accounts := cmp.Or(state.GetDesignatedAccounts(), &bcrv1.DesignatedAccounts{})
-			overrideIfSet(command, "keepers", &accounts.Keepers, slices.DeleteFunc(keepers, isNone))
-			overrideIfSet(command, "relays", &accounts.Relays, slices.DeleteFunc(relays, isNone))
-			summary := fmt.Sprintf("Designated keepers: %d; designated relays: %d", len(accounts.GetKeepers()), len(accounts.GetRelays()))
-			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetDesignatedAccounts, &bcrv1.SetDesignatedAccountsRequest{Accounts: accounts})
+			return updateSettings(command, flags, func(state *bcrv1.GetRegistryResponse) error {
+				accounts := cmp.Or(state.GetDesignatedAccounts(), &bcrv1.DesignatedAccounts{})
+				overrideIfSet(command, "keepers", &accounts.Keepers, slices.DeleteFunc(slices.Clone(keepers), isNone))
+				overrideIfSet(command, "relays", &accounts.Relays, slices.DeleteFunc(slices.Clone(relays), isNone))
+				summary := fmt.Sprintf("Designated keepers: %d; designated relays: %d", len(accounts.GetKeepers()), len(accounts.GetRelays()))
+				return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetDesignatedAccounts, &bcrv1.SetDesignatedAccountsRequest{Accounts: accounts})
+			})
 		},
 	}
 	command.Flags().StringSliceVar(&keepers, "keepers", nil, "`addresses` of the designated keepers, or none")

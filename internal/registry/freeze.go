@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
@@ -67,13 +68,8 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	}
 	revocation := &registrypb.Revocation{AttestorEpoch: attestors.Epoch, LastGoodHeight: unfreeze.GetLastGoodHeight()}
 	if !t.settings.frozen {
-		isRetry := slices.ContainsFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
-			installed := cmp.Or(earlier.GetAttestors(), t.settings.attestors.ToProto())
-			return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == revocation.GetLastGoodHeight() &&
-				proto.Equal(installed, attestors.ToProto())
-		})
-		if isRetry {
-			return nil
+		if isRetry, err := t.isRepeatedUnfreeze(attestors, unfreeze.GetLastGoodHeight()); isRetry || err != nil {
+			return err
 		}
 		return apierror.New(apierror.FailedPrecondition, "registry is not frozen")
 	}
@@ -101,6 +97,27 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	t.counters.VoidedThrough, t.counters.VoidLimit = t.counters.SettledThrough, t.counters.LastSequence
 	t.counters.IsResuming = true
 	return t.voidRevokedClaims()
+}
+
+// isRepeatedUnfreeze reports whether an earlier unfreeze has installed attestors with lastGoodHeight. One from before rules
+// version 4 has not stored its set, which is the current one or else has signed the next rotation.
+func (t *transaction) isRepeatedUnfreeze(attestors ledger.AttestorSet, lastGoodHeight uint64) (bool, error) {
+	index := slices.IndexFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
+		return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == lastGoodHeight
+	})
+	if index < 0 {
+		return false, nil
+	}
+	installed := cmp.Or(t.settings.revocations[index].GetAttestors(), t.settings.attestors.ToProto())
+	if installed.GetEpoch() == attestors.Epoch || t.rulesVersion < 4 {
+		return proto.Equal(installed, attestors.ToProto()), nil
+	}
+	var message bcrv1.Rotation
+	if found, err := t.getMessage(rotationTable.makeKey(attestors.Epoch+1), &message); !found || err != nil {
+		return false, err
+	}
+	rotation, err := ledger.RotationFromProto(&message)
+	return err == nil && attestors.VerifyRotation(t.settings.source.ID, rotation) == nil, err
 }
 
 // findLatestValidCheckpoint returns the last committed checkpoint that is not revoked, or nil.

@@ -1,6 +1,8 @@
 package registry_test
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +21,20 @@ func TestUnfreezeCanBeRepeatedAfterItsAttestorsAreReplaced(t *testing.T) {
 	attestors.Epoch = 2
 	state.MustApply(registry.EncodeUnfreeze(attestors, 200))
 	require.EqualValues(t, 3, state.View().AttestorEpoch())
+}
+
+func TestUnfreezeOfEarlierRulesCanBeRepeatedAfterARotation(t *testing.T) {
+	state := newRegistryWithRules(t, 2)
+	state.Freeze()
+	state.Unfreeze(10)
+	state.MustApply(encodeRotation(state, len(state.Chain.Keys)))
+	installed := state.Chain.Attestors
+	require.NotNil(t, state.Apply(registry.EncodeUnfreeze(installed, 10)).Err)
+
+	state.RulesVersion = 4
+	state.MustApply(registry.EncodeUnfreeze(installed, 10))
+	require.Equal(t, installed.Epoch+1, state.View().AttestorEpoch())
+	require.NotNil(t, state.Apply(registry.EncodeUnfreeze(installed, 11)).Err)
+	installed.PublicKeys, installed.Threshold = []ed25519.PublicKey{bytes.Repeat([]byte{1}, ed25519.PublicKeySize)}, 1
+	require.NotNil(t, state.Apply(registry.EncodeUnfreeze(installed, 10)).Err)
 }

@@ -2,6 +2,7 @@
 package commandid
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 )
@@ -29,4 +30,18 @@ func Parse(text string) (id ID, err error) {
 		return ID{}, fmt.Errorf("header %s is %.50q; expected COMMIT_INDEX-NONCE in decimal, with a nonce above 0", Header, text)
 	}
 	return id, nil
+}
+
+type contextKey struct{}
+
+// NewContext returns a context whose command has id. Its caller builds the command from the read at id.AfterIndex, and so must
+// build it again after SUPERSEDED.
+func NewContext(ctx context.Context, id ID) context.Context {
+	return context.WithValue(ctx, contextKey{}, id)
+}
+
+// FromContext returns the id of NewContext.
+func FromContext(ctx context.Context) (id ID, isSet bool) {
+	id, isSet = ctx.Value(contextKey{}).(ID)
+	return id, isSet
 }
