@@ -8,7 +8,18 @@
 - **Test:** `TestStreamIsNotCleanOnceAClaimOnTheWalletReachesTheFuture`, which fails without the fix.
 - **Reproductions:** `k20-stream-clean-with-future-head`.
 - **Cost:** while a block is in its lender's future, a stream searches each wallet that gets a claim. Not measured.
-- **Not changed:** a resumed stream skips a verdict that came and went while it was disconnected, and reports only the latest event. What it reports
-  equals a single read. The skipped verdicts depended on the lender's clock and on a replica's confirmations, which no replica stores. A history lists every event.
 - **Failed attempts:** none.
-- **Still open:** that second case (`TestKnownIssueResumedStreamSkipsIntermediateChanges`). It has no reproduction script, and no fix was attempted.
+
+## A resumed stream reported only the latest event
+
+- **Symptom:** of two liquidations that were proven while a follower was disconnected, it got the second. There is no reproduction script.
+- **Cause:** a resumed stream compared the cursor only with the current verdict.
+- **Fix:** it finds the cursor's event in the wallet's index, and reports the later ones in order. The index has every event that was ever the wallet's latest,
+  so the replay needs no body, and a third party's claims do not slow it. An update replays 256 events and one more for each wallet. While they write a row, the command and the
+  TypeScript client now store a cursor of no verdict instead of 0, so a crash repeats events instead of skipping them.
+- **Tests:** `TestResumedStreamReportsEachEventAfterItsCursor`, `TestStreamThatResumesFromARevokedEventReportsEveryEvent` and
+  `TestFollowerResumesAfterACrashWithACursorThatReplaysEvents`.
+- **Cost:** a resumed wallet with a new event has its indexed events read once. Cursors did not change.
+- **Limits:** no stream reports an event that is proven when a later one is already the verdict. If a wallet gets a new loan while the command is stopped, all its loans get only its latest event.
+- **Still open:** a verdict without an event that came and went (`TestKnownIssueResumedStreamSkipsIntermediateChanges`). It cannot be reconstructed: it depended on
+  the lender's clock and on one replica's confirmations, which no state holds.

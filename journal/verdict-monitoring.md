@@ -20,7 +20,7 @@ That encoded P6 a second time, and [wallet-record.md](wallet-record.md) removed 
 
 A commit index as the cursor would need history on every replica, says nothing about ageing, and is ambiguous after a restore. So each
 wallet's cursor identifies its last verdict, and a resumed stream evaluates its wallets once. It skips a verdict that came and went
-meanwhile, and of several new events it reports the latest.
+meanwhile, but [replays the events](bug-k20-stream-clean-with-future-head.md).
 
 The command clears a wallet's stored cursor before it writes a row. Otherwise a crash after a `CLEAN` row would leave the cursor of the
 `UNKNOWN` before it, and a return to `UNKNOWN` would never be written.

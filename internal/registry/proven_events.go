@@ -23,11 +23,23 @@ const (
 func (v *View) ListProvenEvents(
 	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
 ) ([]ledger.Event, error) {
+	proven, err := v.ListEventsWithClaims(wallet, query, start, throughHeight, maxCount, yield)
+	events := make([]ledger.Event, len(proven))
+	for i := range proven {
+		events[i] = proven[i].Event
+	}
+	return events, err
+}
+
+// ListEventsWithClaims is ListProvenEvents with the claim that proved each event.
+func (v *View) ListEventsWithClaims(
+	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
+) ([]ProvenEvent, error) {
 	matches, err := v.listMatches(wallet, query, start, throughHeight, maxCount)
 	if err != nil {
 		return nil, err
 	}
-	events := make([]ledger.Event, len(matches))
+	events := make([]ProvenEvent, len(matches))
 	for i, match := range matches {
 		if err := yield(); err != nil {
 			return nil, err
@@ -36,7 +48,7 @@ func (v *View) ListProvenEvents(
 		if err != nil {
 			return nil, err
 		}
-		events[i] = proven.Event
+		events[i] = *proven
 	}
 	return events, nil
 }

@@ -11,6 +11,8 @@ import { getUnixTime } from "./policy.js";
 const maxWalletsPerStream = 10_000;
 /** How long a follower stays with a replica whose verdicts are unconfirmed. */
 const unconfirmedStreamLifetimeMs = 5000;
+/** The cursor of no verdict. A stream that resumes from it reports each of the wallet's events, and from 0 only the latest. */
+const unconfirmedChangeCursor = 1n << 61n;
 
 /** From a call of onRetry until the next call of onCurrent, a verdict may be outdated. */
 export interface FollowOptions extends RetryOptions {
@@ -67,7 +69,7 @@ export async function followVerdicts(
         const change = (await outage?.filterChange(stream, withheld, received)) ?? received;
         if (change.wallets.length === 0) continue;
         // If onChange fails halfway, the subscriber may have either verdict, so neither cursor is valid.
-        for (const wallet of change.wallets) cursors.delete(wallet);
+        for (const wallet of change.wallets) if (cursors.get(wallet)) cursors.set(wallet, unconfirmedChangeCursor);
         await options.onChange(change);
         for (const wallet of change.wallets) cursors.set(wallet, change.cursor);
       }

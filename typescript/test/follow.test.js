@@ -59,6 +59,7 @@ test("the state of the book is reported again after onOutage has failed", async 
 test("a verdict that reverts after onChange has failed is reported again", async () => {
   const cursors = new Map([[wallets[0], unclaimed.cursor]]);
   await assert.rejects(listReports(cursors, clean, { onChange: failReport }), /database is down/);
+  assert.ok(cursors.get(wallets[0]), "without a cursor, a stream reports only the latest event");
   assert.deepEqual(await listReports(cursors, unclaimed), ["wallet UNKNOWN"]);
 });
 

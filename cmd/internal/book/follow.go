@@ -31,6 +31,10 @@ type Follower struct {
 	OmitsHeader bool
 }
 
+// unconfirmedCursor replaces a cursor while a later row is being written. It is that of no verdict, so a stream that resumes from
+// it reports each of the wallet's events. From the cursor 0 it would report only the latest.
+const unconfirmedCursor = 1 << 61
+
 // changeWriter is one run of a Follower.
 type changeWriter struct {
 	Follower
@@ -70,7 +74,7 @@ func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.W
 	return f.FollowVerdicts(ctx, request, writer.writeResponse)
 }
 
-// getWalletCursor returns the cursor that all entries of a wallet have, or else 0, for which the registry reports its verdict.
+// getWalletCursor returns the cursor that all entries of a wallet have, or else 0, for which the registry reports its current verdict.
 func (w *changeWriter) getWalletCursor(walletIndex int) uint64 {
 	cursor := w.cursors.getCursor(w.starts[walletIndex])
 	for i := w.starts[walletIndex] + 1; i < w.starts[walletIndex+1]; i++ {
@@ -87,7 +91,7 @@ type entryChange struct {
 	*bcrv1.VerdictChange
 }
 
-// writeResponse clears the cursors before it writes. Otherwise a crash could leave the cursor of a verdict that the output
+// writeResponse invalidates the cursors before it writes. Otherwise a crash could leave the cursor of a verdict that the output
 // has superseded, and a return to that verdict would go unreported.
 func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) error {
 	var changes []entryChange
@@ -104,8 +108,10 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 			}
 			for i := w.starts[index]; i < w.starts[index+1]; i++ {
 				if cursor := w.cursors.getCursor(i); cursor == 0 || cursor != change.GetCursor() {
-					changes, needsSync = append(changes, entryChange{i, change}), needsSync || cursor != 0
-					w.cursors.setCursor(i, 0)
+					if changes = append(changes, entryChange{i, change}); cursor != 0 {
+						needsSync = true
+						w.cursors.setCursor(i, unconfirmedCursor)
+					}
 				}
 			}
 		}

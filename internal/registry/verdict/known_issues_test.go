@@ -69,7 +69,7 @@ func TestKnownIssueSlowlyClaimedBlockEndsClean(t *testing.T) {
 	requireVerdict(t, clean, noReason, readStale(t, evaluator, state, withTail, now))
 }
 
-// Expected to fail: a resumed stream reports each verdict and each event that it would have reported without the disconnect.
+// Expected to fail: a resumed stream reports each verdict that it would have reported without the disconnect.
 func TestKnownIssueResumedStreamSkipsIntermediateChanges(t *testing.T) {
 	state, now := newCleanRegistry(t), time.Now()
 	required := verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
@@ -93,14 +93,6 @@ func TestKnownIssueResumedStreamSkipsIntermediateChanges(t *testing.T) {
 	require.Equal(t, 1, countChanges(connected))
 	resumed.resumeOnNewReplica(t)
 	require.Zero(t, countChanges(resumed))
-
-	for height := uint64(10); height <= 11; height++ {
-		state.AddBlocks(1, liquidation)
-		state.Seal(state.NewClaim(height, height))
-		require.Equal(t, 1, countChanges(connected))
-	}
-	resumed.resumeOnNewReplica(t)
-	require.Equal(t, 1, countChanges(resumed))
 }
 
 // Expected to fail: the work of a verdict does not grow in proportion to a third party's claims with different partial filters.

@@ -8,12 +8,12 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -52,6 +52,8 @@ type monitoredWallet struct {
 	hasEvent bool
 	// isEvaluated reports that this Monitor has recorded a verdict of the wallet.
 	isEvaluated bool
+	// needsReplay reports that the subscriber has resumed, and may lack events that precede the wallet's latest.
+	needsReplay bool
 	// isLowerBound reports that the wallet may have more coverage than its cohort.
 	isLowerBound bool
 	// cursor identifies the verdict that the subscriber has.
@@ -89,6 +91,9 @@ type Monitor struct {
 	maxTimestamp uint64
 	// slow is the unfinished search of the first wallet of slowQueue, or nil.
 	slow *slowSearch
+	// replayStarts has the next position of each unfinished replay, and replayBudget the events that this update may still replay.
+	replayStarts map[common.Address]ledger.Position
+	replayBudget int
 }
 
 // NewMonitor returns a Monitor in which every wallet is pending. cursors is empty, or has one element for each wallet.
@@ -97,10 +102,10 @@ func (e *Evaluator) NewMonitor(wallets []common.Address, cursors []uint64) (*Mon
 		return nil, apierror.New(apierror.InvalidArgument,
 			"the request has %d wallets and %d cursors, but needs at least one wallet, and no cursors or one for each", len(wallets), len(cursors))
 	}
-	m := &Monitor{evaluator: e, wallets: make([]monitoredWallet, len(wallets)), startTime: time.Now()}
+	m := &Monitor{evaluator: e, wallets: make([]monitoredWallet, len(wallets)), startTime: time.Now(), replayStarts: make(map[common.Address]ledger.Position)}
 	for i, wallet := range wallets {
 		if m.wallets[i].address, m.wallets[i].slots = wallet, registry.HashWallet(wallet); len(cursors) > 0 {
-			m.wallets[i].cursor = cursors[i]
+			m.wallets[i].cursor, m.wallets[i].needsReplay = cursors[i], cursors[i] != 0
 		}
 	}
 	sort.Slice(m.wallets, func(i, j int) bool { return m.wallets[i].address.Cmp(m.wallets[j].address) < 0 })
@@ -124,10 +129,15 @@ func (m *Monitor) Update(ctx context.Context, view *registry.View, required *Pol
 	if err := m.advanceToView(run); err != nil {
 		return nil, err
 	}
+	m.replayBudget = maxReplayedPerUpdate
 	for range min(len(m.queues[eventQueue]), walletsPerUpdate) {
 		index := int(m.queues[eventQueue][0])
 		if err := m.updateEvent(ctx, run, &m.wallets[index]); err != nil {
 			return nil, err
+		}
+		if m.wallets[index].needsReplay {
+			m.rotateQueue(eventQueue)
+			continue
 		}
 		m.resolveWallet(run, index)
 		m.dequeueWallet(eventQueue)
@@ -187,6 +197,9 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	cohorts, err := run.advanceCohorts(m.cohorts, &progress)
 	if err != nil {
 		return err
+	}
+	if progress.hasLoss { // The events before these positions may have changed.
+		clear(m.replayStarts)
 	}
 	for index := range m.wallets {
 		wallet := &m.wallets[index]
@@ -303,13 +316,19 @@ func (m *Monitor) withdrawOutdatedVerdicts() {
 	}
 }
 
-// updateEvent records the latest proven event of wallet, if there is one.
+// updateEvent records the latest proven event of wallet, if there is one. If needsReplay stays set, it has recorded earlier ones instead.
 func (m *Monitor) updateEvent(ctx context.Context, run *evaluation, wallet *monitoredWallet) error {
 	proven, err := run.findEvent(ctx, wallet.address)
 	if err != nil {
 		return err
 	}
-	if wallet.hasEvent = proven != nil; wallet.hasEvent {
+	if wallet.needsReplay && proven != nil {
+		if isDone, err := m.replayEvents(run, wallet, &proven.Event); err != nil || !isDone {
+			return err
+		}
+	}
+	delete(m.replayStarts, wallet.address)
+	if wallet.hasEvent, wallet.needsReplay = proven != nil, false; wallet.hasEvent {
 		wallet.cohort = nil
 		m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN), proven)
 	}
@@ -361,8 +380,7 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven
 		cursor |= 1 << 16 // No reason has this bit.
 	}
 	if proven != nil {
-		// The cursor fits a signed 64-bit column, and differs from that of every other reason.
-		cursor = xxhash.Sum64(proven.Event.AppendPacked(nil))>>1 | 1<<62
+		cursor = computeEventCursor(&proven.Event)
 	}
 	if wallet.isEvaluated = true; wallet.cursor == cursor {
 		return
