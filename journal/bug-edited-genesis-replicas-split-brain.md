@@ -19,5 +19,16 @@ in the simulation, and `TestMembershipOutlastsReleasedSegments`.
 
 **Rejected.** A snapshot for every empty replica: after a power loss before the first flush, no state has a membership to offer.
 
-**Still open.** That last read trusts an equal edit of every running replica's file (`TestKnownIssueUpgradeWithoutAnySyncedStateTrustsEquallyEditedFiles`).
-Earlier releases stored the first membership nowhere else, and v0.2.0 stored nothing of the limits. Refusing the file would stop every such upgrade.
+## An equal edit of every file
+
+That last read trusted an equal edit of every running replica's file, and earlier releases stored the first membership nowhere else.
+
+**Fix.** The read waits for `bcr cluster vouch`, unless the file is older than the data directory and each of its subdirectories, and lists exactly the ids of its
+`signers` (`provision/genesis_age.go`). One such replica suffices, because the others take the membership from it. The modification time is the only record of an edit, so an edit that
+also changes `signers` and is given an earlier time than the data is not detected.
+
+**Tests.** `TestUpgradeWithoutAnySyncedStateDistrustsEquallyEditedFiles` and `TestGenesisIsOriginalOnlyIfItPredatesTheDataAndMatchesItsSigners`.
+
+**Cost.** An upgrade after a crash of every replica, before the first flush, needs one vouch if the file was rewritten for another reason, such as a rotation.
+
+**Rejected.** A vouch in every such upgrade, which would stop unedited clusters too.

@@ -22,7 +22,20 @@ failed. `TestClockKeepsPaceWhileApplyIsOverloaded` got 92% instead of over 95%. 
 won an election just after its snapshot, so two others needed one too. Both tests thus depend on their seed. The wait is for
 connections, so it is the environment's, and simulated connections take no time unless a test says so.
 
-**Still open.** With the added voters stopped, the wiped replicas have the same files and receive the same messages as at their first start, so no
-protocol can start in one case and wait in the other. A longer wait only moves the limit. A marker outside `data/` is lost with the disk, and the
-host's files are then installed again. Only a separate command for the first start would tell them apart, which would break every documented deployment.
-`TestKnownIssueEmptyInitialMembersStartClusterWhileAddedVoterIsStopped` shows it.
+## With the added voters stopped
+
+**Cause.** The wiped replicas had the same files and received the same messages as at their first start.
+
+**Fix.** Each replica keeps a marker of every member outside `data/`. `bcr cluster add` writes the same markers into the cluster directory and the
+hosts' files, from which a lost disk is installed again. Probe replies carry them, and one marker of an id that the genesis file lacks prevents every first start.
+
+**Tests.** `TestWipedInitialReplicasStartNoRegistryBesideStoppedVoter`, `TestOneMarkerOfStoppedVoterPreventsFirstStart` and
+`TestMarkersReachNewReplicaDirectoriesButNoRestoredRegistry`.
+
+**Cost.** The replica directory must be writable; otherwise the replica logs an error. Discarding a registry that ever had another member also takes deleting `markers/`.
+
+**Rejected.** A marker from `bcr init replica`: a spare replica that is prepared before the first start would prevent that start.
+
+**Still open.** If every initial replica is installed from files that predate the addition, its files and messages are those of a real first start, so no
+protocol can start in one case and wait in the other. Only a separate command for the first start would tell them apart, which would break every documented deployment.
+`TestKnownIssueEmptyInitialMembersWithoutMarkersStartClusterBesideStoppedVoter` shows it.

@@ -1,12 +1,16 @@
-# An outdated genesis file reinstates a rotated operator token (open)
+# An outdated genesis file reinstated a rotated operator token
 
 Found by an independent tester, which was a model. Reproduction: `unfreeze-reinstates-rotated-token`.
 
-**Symptom.** A replica that restarts with a genesis file from before `bcr rotate token` accepts the old token again.
+**Symptom.** A replica that restarted with a genesis file from before `bcr rotate token` accepted the old token again.
 
-**Cause.** The token's hash is only in that file, and a replica cannot tell an earlier hash from a later one.
+**Cause.** The token's hash was only in that file, and a replica could not tell an earlier hash from a later one.
 
-**Attempts.** No documented procedure [copies such a file to a replica](bug-backup-omits-unfreezes.md). Keeping the hash in the replicated state,
-which would remove the cause, was not attempted.
+**Fix.** The rotation gives each replica directory a marker of the retired hash, and a replica that starts with a new hash writes one for its previous hash.
+With a retired hash in its genesis file, a replica serves clients but refuses every operator command.
 
-**Test.** `TestKnownIssueOutdatedGenesisReinstatesOperatorToken`, which is expected to fail.
+**Test.** `TestOutdatedGenesisDoesNotReinstateOperatorToken`.
+
+**Cost.** A rotation cannot be undone, only repeated. A replica that has never run with a token, and has no marker of it, takes it for the next one.
+
+**Rejected.** A sequence number in the genesis file, which programs of earlier releases would refuse as an unknown field.

@@ -14,5 +14,6 @@ At the upgrade itself, a log of v0.2.0 without a flushed state waits for every v
 
 **Cost.** Both cases wait for the operator even if the file is unedited.
 
-**Open.** An upgrade after a crash of v0.2.0 replays the unflushed entries under the present file (`TestKnownIssueUpgradeAfterCrashReplaysEarlyRulesWithoutVouch`).
-A refusal was not attempted, because it would stop every such upgrade, with an unedited file too.
+**After a crash.** An upgrade after a crash of v0.2.0 replayed the unflushed entries under the present file. It now waits for `bcr cluster vouch` unless the file
+[predates the data](bug-edited-genesis-replicas-split-brain.md#an-equal-edit-of-every-file) (`TestUpgradeAfterCrashReplaysUnderUnverifiedGenesisOnlyAfterVouch`).
+Adding the chain id counts as an edit, so that upgrade usually costs one vouch.

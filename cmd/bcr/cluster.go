@@ -103,8 +103,17 @@ func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
 		func(command *cobra.Command, id uint64) error {
 			added.Id = id
 			fmt.Fprintf(command.ErrOrStderr(), "Waiting until replica %d runs and has copied all data; bcr cluster status shows its progress.\n", id)
-			return callAdmin(command, flags, fmt.Sprintf("Replica %d is a voter", id),
+			err := callAdmin(command, flags, fmt.Sprintf("Replica %d is a voter", id),
 				bcrv1connect.AdminServiceClient.AddReplica, &bcrv1.AddReplicaRequest{Replica: added})
+			if err != nil {
+				return err
+			}
+			for _, layout := range provision.FindLayouts(flags.genesisPath, flags.tokenPath) {
+				if err := provision.RecordStart(layout, id); err != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "%s does not record the new member; make it writable, and repeat the command: %v\n", layout, err)
+				}
+			}
+			return nil
 		})
 	command.Flags().StringVar(&added.PeerAddress, "peer-address", "", "`host:port` at which peers reach the replica")
 	command.Flags().StringVar(&added.ClientUrl, "client-url", "", "`URL` at which clients reach the replica")
@@ -145,7 +154,7 @@ func newVouchCommand(flags *clusterFlags) *cobra.Command {
 	})
 	command.Long = command.Short + ", so that it starts although too few voters answer.\n" +
 		"Vouching for a disk that was restored from a copy can lose acknowledged writes.\n" +
-		"If the replica waits to rebuild its state from a log of v0.2.0, this declares only that its genesis file has the original parameters."
+		"If the replica's status asks about its genesis file or the epoch of its log, this declares only that fact, and the replica then recovers as usual."
 	return command
 }
 

@@ -42,6 +42,8 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 	unfreezeEpoch, successions, err := cluster.fetchRevocations(command.Context())
 	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "The registry did not answer, so the revocations are those of the genesis files in --dir and of --genesis.")
+	} else if err := provision.RecordStart(layout); err != nil {
+		return err
 	}
 	if !merged.HasUnfreeze(unfreezeEpoch) {
 		return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated, or repeat that command", layout.GenesisPath(), unfreezeEpoch)

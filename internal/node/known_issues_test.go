@@ -15,10 +15,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node"
-	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -137,28 +135,6 @@ func TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch(t *testing.T) {
 	sealed, err := cluster.client.SubmitClaim(t.Context(), signed)
 	require.NoError(t, err)
 	cluster.requireRefuted(&bcrv1.RefuteRequest{ClaimId: sealed.GetClaimId(), Payee: testPayee, Proof: proveEvent(omittedPosition)})
-}
-
-// Expected to fail: a replica that has run with a rotated operator token never accepts the earlier token again.
-func TestKnownIssueOutdatedGenesisReinstatesOperatorToken(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	replica := cluster.GetReplica(5)
-	retiredToken, err := provision.ReadOperatorToken(cluster.Layout.OperatorTokenPath())
-	require.NoError(t, err)
-	admin := cluster.newClient(client.Config{ReplicaURLs: []string{replica.ClientURL}, RetryTimeout: waitTimeout}).NewAdmin(retiredToken)
-	restartAndAddSeries := func() error {
-		replica.Stop()
-		require.NoError(t, replica.Start())
-		cluster.waitUntilReady()
-		definition := claim.SeriesDefinition{Name: "liquidations", Filter: testFilter, Bond: testBond, WindowMs: longWindowMs}
-		return getError(admin.AddSeries(t.Context(), &bcrv1.AddSeriesRequest{Definition: definition.ToProto()}))
-	}
-	runBinary(t, "rotate", "token", "--dir", string(cluster.Layout))
-	requireReason(t, apierror.PermissionDenied, restartAndAddSeries())
-
-	require.NoError(t, cluster.Genesis.Save(filepath.Join(replica.Directory, "genesis.json")))
-	require.NoError(t, restartAndAddSeries())
 }
 
 // Expected to fail: bcr rotate writes no genesis file that lacks a revocation, even while the registry does not answer.

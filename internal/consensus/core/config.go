@@ -83,13 +83,17 @@ type Limits struct {
 type Config struct {
 	ID uint64
 	// InitialMembers is the membership of a new cluster. In an existing one, it only tells an empty replica whom to ask.
-	InitialMembers  []Member
-	FS              vfs.FS
-	Directory       string
-	StateMachine    statemachine.StateMachine
-	Environment     Environment
-	ElectionTimeout time.Duration
-	Limits          Limits
+	InitialMembers []Member
+	// KnownMemberIDs are the members of earlier runs, from a record outside Directory. It may be empty.
+	KnownMemberIDs []uint64
+	// IsGenesisUnverified is true if the genesis file may have been edited since the first start.
+	IsGenesisUnverified bool
+	FS                  vfs.FS
+	Directory           string
+	StateMachine        statemachine.StateMachine
+	Environment         Environment
+	ElectionTimeout     time.Duration
+	Limits              Limits
 	// Seed must differ between runs of one replica, because nonces and request identifiers derive from it.
 	Seed   uint64
 	Logger *slog.Logger

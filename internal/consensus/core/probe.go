@@ -68,6 +68,9 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	if c.log.GetMembership() == nil {
 		reply.GenesisVoters = newMembership(c.config.InitialMembers).GetVoters()
 	}
+	if !c.log.Complete {
+		reply.KnownMemberIds = c.config.KnownMemberIDs
+	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {
 		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.GetVoters()})
@@ -109,6 +112,8 @@ func (h recoveryHost) CreateID() uint64 { return h.core.createID() }
 func (h recoveryHost) DescribeLog() *pb.ProbeReply { return h.core.describeLog() }
 
 func (h recoveryHost) IsStateUsable() bool { return h.core.state.isUsable }
+
+func (h recoveryHost) IsGenesisUnverified() bool { return h.core.config.IsGenesisUnverified }
 
 func (h recoveryHost) GetStateEpoch() uint64 { return h.core.config.StateMachine.GetEpoch() }
 

@@ -33,7 +33,7 @@ type startup struct {
 }
 
 // Vouch ends recovery on the operator's word that the disk holds everything that the replica ever wrote. If recovery waits
-// to rebuild the state from an unverifiable genesis file, Vouch only permits that rebuild, and recovery continues.
+// because it cannot verify the genesis file or the epoch of the log, Vouch confirms only that, and recovery continues.
 func (c *Core) Vouch() error {
 	switch {
 	case c.startup.recovery == nil:
@@ -46,6 +46,9 @@ func (c *Core) Vouch() error {
 		return apierror.New(apierror.Recovering, "replica %d is replacing its state", c.config.ID)
 	case c.startup.recovery.ConfirmGenesisFile():
 		c.config.Logger.Warn("the operator vouched for the genesis file; rebuilding the state from the log")
+		return nil
+	case c.startup.recovery.ConfirmLogEpoch():
+		c.config.Logger.Warn("the operator vouched for the registry epoch of the log; copying a snapshot")
 		return nil
 	case !c.state.adoptGenesisMembership():
 		return apierror.New(apierror.FailedPrecondition, "the state of replica %d is damaged, so it needs a snapshot", c.config.ID)

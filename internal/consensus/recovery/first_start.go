@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -17,7 +18,7 @@ const genesisMismatchDescription = "; the genesis files of the running replicas 
 // tolerates the loss of disks from its first entry on.
 //
 // A voter that the genesis file does not name may hold the registry. It has had time to connect, and every
-// connected replica must reply.
+// connected replica must reply. If any replica has a record of such a member, no cluster starts.
 func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 	voters := own.GetVoterSets()[0].GetIds()
 	agreeing := p.probed.excludeReplies(func(reply *pb.ProbeReply) bool {
@@ -27,6 +28,13 @@ func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 	p.description = fmt.Sprintf("no reachable replica has a log, and a new cluster starts only when all of %v are running", voters)
 	if len(agreeing) < len(p.probed) {
 		p.description += genesisMismatchDescription
+	}
+	for _, reply := range append(slices.Collect(maps.Values(p.probed)), own) {
+		if others := slices.DeleteFunc(slices.Clone(reply.GetKnownMemberIds()), func(id uint64) bool { return slices.Contains(voters, id) }); len(others) > 0 {
+			p.description = fmt.Sprintf("no reachable replica has a log, but the replicas %v may hold the registry; start them, or restore a backup; "+
+				"to start an empty registry instead, delete the directory `markers` of every replica", others)
+			return
+		}
 	}
 	if !slices.Contains(voters, p.id) || !unused.includesOthers(voters, p.id) {
 		return

@@ -63,6 +63,8 @@ type Host interface {
 	AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool
 	// AdoptGenesisMembership does the same with the membership of the genesis file, unless the log has one.
 	AdoptGenesisMembership() bool
+	// IsGenesisUnverified reports whether the genesis file may have been edited since the first start.
+	IsGenesisUnverified() bool
 	// GetStateEpoch returns the registry epoch of the state.
 	GetStateEpoch() uint64
 	// CanRebuildState reports whether the log has every entry between an unusable state and the log's membership, and whether
@@ -111,6 +113,8 @@ type Procedure struct {
 	fetchTimeout  time.Duration
 	// isGenesisConfirmed is set by ConfirmGenesisFile.
 	isGenesisConfirmed bool
+	// isLogEpochConfirmed is set by ConfirmLogEpoch.
+	isLogEpochConfirmed bool
 	attempt
 }
 
@@ -131,6 +135,8 @@ type attempt struct {
 	copy              copyState
 	// needsGenesisConfirmation is true while a rebuild waits only for ConfirmGenesisFile.
 	needsGenesisConfirmation bool
+	// needsLogEpochConfirmation is true while a snapshot waits only for ConfirmLogEpoch.
+	needsLogEpochConfirmation bool
 }
 
 // Start begins the recovery of log, which the procedure modifies until IsDone.

@@ -32,44 +32,67 @@ func (p *Procedure) repairState() (isUsable bool) {
 	if !p.log.Complete || !p.host.HasDiscoveredPeers() {
 		return false
 	}
-	own := p.host.DescribeLog()
-	newest := p.probed.selectComplete().findNewest(own)
+	newest := p.probed.selectComplete().findNewest(p.host.DescribeLog())
 	isEveryStateLost := p.latest.excludeReplies(func(reply *pb.ProbeReply) bool { return !reply.GetStateUnusable() }).includesOtherVoters(newest, p.id)
 	if p.log.GetMembership() == nil {
-		// The log has format version 1, and no peer had flushed its state either. Only the genesis file is left.
-		for _, reply := range sources {
-			if voters := reply.GetGenesisVoters(); len(voters) > 0 && !slices.Equal(voters, own.GetGenesisVoters()) {
-				p.description = "no replica has stored the membership" + genesisMismatchDescription
-				return false
-			}
-		}
-		// A voter without an intact log counts if its file agrees, because it cannot recover before this replica has a membership.
-		agreeing := p.latest.excludeReplies(func(reply *pb.ProbeReply) bool {
-			return !slices.Equal(reply.GetGenesisVoters(), own.GetGenesisVoters())
-		})
-		hasEnoughReplies := isMember(newest, p.id) && (isEveryStateLost || agreeing.includesHalfOfVoters(newest))
-		if !hasEnoughReplies && !p.checkCoverage(p.probed, newest) {
-			return false
-		}
-		if !isEveryStateLost && p.host.HasGenesisDependentEntries() {
-			p.description += "; start every voter"
-			return false
-		}
-		return p.host.AdoptGenesisMembership()
+		return p.adoptGenesisFile(sources, newest, isEveryStateLost)
 	}
 	switch isPossible, dependsOnGenesisFile := p.host.CanRebuildState(); {
 	case !isPossible:
 	case dependsOnGenesisFile && !isEveryStateLost:
 		p.description += "; start every voter"
 	case dependsOnGenesisFile && !p.isGenesisConfirmed:
-		p.needsGenesisConfirmation = true
-		p.description += "; if the parameters in its genesis file, such as limits, are certainly those of the registry's first start, " +
-			"`bcr cluster vouch` rebuilds the state from its log"
+		p.awaitGenesisConfirmation()
 	default:
 		p.phase, p.description = phaseCopyingCommitted, "rebuilding its state from its log"
 		p.host.RebuildState(p.startAttempt)
 	}
 	return false
+}
+
+// adoptGenesisFile is the last resort for a log of format version 1 if no peer had flushed its state either. It reports
+// whether the state is usable.
+func (p *Procedure) adoptGenesisFile(sources replies, newest *pb.ProbeReply, isEveryStateLost bool) bool {
+	own := p.host.DescribeLog()
+	for _, reply := range sources {
+		if voters := reply.GetGenesisVoters(); len(voters) > 0 && !slices.Equal(voters, own.GetGenesisVoters()) {
+			p.description = "no replica has stored the membership" + genesisMismatchDescription
+			return false
+		}
+	}
+	// A voter without an intact log counts if its file agrees, because it cannot recover before this replica has a membership.
+	agreeing := p.latest.excludeReplies(func(reply *pb.ProbeReply) bool {
+		return !slices.Equal(reply.GetGenesisVoters(), own.GetGenesisVoters())
+	})
+	hasEnoughReplies := isMember(newest, p.id) && (isEveryStateLost || agreeing.includesHalfOfVoters(newest))
+	if !hasEnoughReplies && !p.checkCoverage(p.probed, newest) {
+		if p.host.IsGenesisUnverified() {
+			p.description += "; vouching also declares that the replicas and limits in its genesis file are those of the registry's first start"
+		}
+		return false
+	}
+	if !isEveryStateLost && p.host.HasGenesisDependentEntries() {
+		p.description += "; start every voter"
+		return false
+	}
+	if p.host.IsGenesisUnverified() && !p.isGenesisConfirmed && own.GetTerm() > 0 {
+		p.awaitGenesisConfirmation()
+		return false
+	}
+	return p.host.AdoptGenesisMembership()
+}
+
+func (p *Procedure) awaitGenesisConfirmation() {
+	p.needsGenesisConfirmation = true
+	p.description += "; if the replicas and limits in its genesis file are certainly those of the registry's first start, " +
+		"`bcr cluster vouch` rebuilds the state from its log"
+}
+
+// ConfirmLogEpoch declares that a log of format version 1 is from after the last restore. It returns false, and has no
+// effect, unless the procedure is waiting for that declaration.
+func (p *Procedure) ConfirmLogEpoch() bool {
+	p.isLogEpochConfirmed = p.isLogEpochConfirmed || p.needsLogEpochConfirmation
+	return p.needsLogEpochConfirmation
 }
 
 // ConfirmGenesisFile permits a rebuild whose result depends on the genesis file. It returns false, and has no effect, unless the
@@ -80,9 +103,10 @@ func (p *Procedure) ConfirmGenesisFile() bool {
 }
 
 // resolveLogEpoch handles a log of format version 1 whose state is lost. It names neither its epoch nor its members, so it is no witness.
-// It is discarded only if enough witnesses can replace it. Otherwise a snapshot supplies both, unless the registry was restored, in
-// which case the log may be from before the restore.
+// It is discarded only if enough witnesses can replace it. Otherwise a snapshot supplies both. If the registry was restored, the log
+// may be from before the restore, so the snapshot waits for ConfirmLogEpoch.
 func (p *Procedure) resolveLogEpoch() {
+	p.needsLogEpochConfirmation = false
 	if witnesses := p.probed.selectComplete(); len(witnesses) > 0 && p.checkCoverage(p.probed, witnesses[witnesses.findFloorHolder()]) {
 		p.host.DiscardLog()
 		return
@@ -90,8 +114,12 @@ func (p *Procedure) resolveLogEpoch() {
 	switch source := p.findSnapshotSource(); {
 	case source == 0:
 		p.description = missingStateDescription
-	case p.epoch != p.host.GetStateEpoch() || p.log.GetBase().Term == 0 || !p.host.HasDiscoveredPeers() || !p.latest.includesOtherVoters(p.latest[source], p.id):
+	case !p.host.HasDiscoveredPeers() || !p.latest.includesOtherVoters(p.latest[source], p.id):
 		p.description = "its state is lost, and its log of an earlier release names no registry epoch; start every voter"
+	case !p.isLogEpochConfirmed && (p.epoch != p.host.GetStateEpoch() || p.log.GetBase().Term == 0):
+		p.needsLogEpochConfirmation = true
+		p.description = "its state is lost, and its log of an earlier release names no registry epoch; " +
+			"if that log is certainly from after the last restore, `bcr cluster vouch` copies a snapshot and keeps the log"
 	default:
 		p.phase = phaseCopyingCommitted
 		p.installSnapshot(source, p.startAttempt)

@@ -70,7 +70,10 @@ type Config struct {
 	ID uint64
 	// InitialMembers lists the replicas of genesis. A replica that is added later passes the same list.
 	InitialMembers []Member
-	FS             vfs.FS
+	// KnownMemberIDs and IsGenesisUnverified are those of core.Config.
+	KnownMemberIDs      []uint64
+	IsGenesisUnverified bool
+	FS                  vfs.FS
 	// Directory holds the Raft log.
 	Directory    string
 	StateMachine statemachine.StateMachine
@@ -114,16 +117,18 @@ func New(config Config) (*Replica, error) {
 	}
 	r.environment = newEnvironment(r, snapshots)
 	r.core, err = core.New(core.Config{
-		ID:              config.ID,
-		InitialMembers:  config.InitialMembers,
-		FS:              config.FS,
-		Directory:       config.Directory,
-		StateMachine:    config.StateMachine,
-		Environment:     r.environment,
-		ElectionTimeout: config.ElectionTimeout,
-		Limits:          limits,
-		Seed:            rand.Uint64(),
-		Logger:          config.Logger,
+		ID:                  config.ID,
+		InitialMembers:      config.InitialMembers,
+		KnownMemberIDs:      config.KnownMemberIDs,
+		IsGenesisUnverified: config.IsGenesisUnverified,
+		FS:                  config.FS,
+		Directory:           config.Directory,
+		StateMachine:        config.StateMachine,
+		Environment:         r.environment,
+		ElectionTimeout:     config.ElectionTimeout,
+		Limits:              limits,
+		Seed:                rand.Uint64(),
+		Logger:              config.Logger,
 	})
 	if err != nil {
 		return nil, err

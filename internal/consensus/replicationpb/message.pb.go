@@ -962,8 +962,10 @@ type ProbeReply struct {
 	RemovedIds []uint64 `protobuf:"varint,14,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
 	// The sorted ids in the sender's genesis file, if its log has no membership.
 	GenesisVoters []uint64 `protobuf:"varint,15,rep,packed,name=genesis_voters,json=genesisVoters,proto3" json:"genesis_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replicas that were members before the sender lost its log. It is empty if the log is complete.
+	KnownMemberIds []uint64 `protobuf:"varint,16,rep,packed,name=known_member_ids,json=knownMemberIds,proto3" json:"known_member_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1097,6 +1099,13 @@ func (x *ProbeReply) GetRemovedIds() []uint64 {
 func (x *ProbeReply) GetGenesisVoters() []uint64 {
 	if x != nil {
 		return x.GenesisVoters
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetKnownMemberIds() []uint64 {
+	if x != nil {
+		return x.KnownMemberIds
 	}
 	return nil
 }
@@ -1775,7 +1784,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xa3\x05\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xcd\x05\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1795,7 +1804,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x12initial_membership\x18\r \x01(\v2/.bcr.internal.replication.v1.MembershipSnapshotR\x11initialMembership\x12\x1f\n" +
 	"\vremoved_ids\x18\x0e \x03(\x04R\n" +
 	"removedIds\x12%\n" +
-	"\x0egenesis_voters\x18\x0f \x03(\x04R\rgenesisVoters\"\x1c\n" +
+	"\x0egenesis_voters\x18\x0f \x03(\x04R\rgenesisVoters\x12(\n" +
+	"\x10known_member_ids\x18\x10 \x03(\x04R\x0eknownMemberIds\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +

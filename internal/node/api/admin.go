@@ -20,6 +20,9 @@ import (
 
 // checkOperatorToken compares hashes, of which the expected one is public, so timing reveals nothing.
 func (s *Server) checkOperatorToken(header http.Header) error {
+	if s.config.IsOperatorTokenRetired {
+		return apierror.New(apierror.PermissionDenied, "the replica's genesis file has a retired operator token: install the current file, or run bcr rotate token")
+	}
 	token, ok := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
 	if !ok || sha256.Sum256([]byte(token)) != s.config.Genesis.OperatorTokenHash {
 		return apierror.New(apierror.PermissionDenied, `the header "Authorization: Bearer TOKEN" must hold the operator's token`)

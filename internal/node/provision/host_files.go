@@ -206,6 +206,9 @@ func writeHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
 	for _, name := range replicaFileNames {
 		copies[filepath.Join(origin.ReplicaDirectory, name)] = filepath.Join(config.ReplicaDirectory, name)
 	}
+	for _, path := range Layout(origin.ReplicaDirectory).listPaths(markerDirectory + "/*") {
+		copies[path] = filepath.Join(config.ReplicaDirectory, markerDirectory, filepath.Base(path))
+	}
 	for from, to := range copies {
 		if err := copyFile(from, filepath.Join(host.Directory, to)); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
@@ -118,4 +119,15 @@ func replaceFiles(files []filesystem.File) (paths []string, _ error) {
 		paths = append(paths, file.Path)
 	}
 	return paths, filesystem.ReplaceFiles(files...)
+}
+
+// FindLayouts returns the cluster directories that hold one of filePaths.
+func FindLayouts(filePaths ...string) (layouts []Layout) {
+	for _, path := range filePaths {
+		layout := Layout(filepath.Dir(path))
+		if path != "" && isPresent(layout.GenesisPath()) && len(layout.listPaths("replica-*/"+replicaFile)) > 0 && !slices.Contains(layouts, layout) {
+			layouts = append(layouts, layout)
+		}
+	}
+	return layouts
 }

@@ -41,6 +41,9 @@ type Replica struct {
 	SignerKey *ecdsa.PrivateKey
 	// RestoredEpoch is the registry epoch of the restore that filled DataDirectory, or 0.
 	RestoredEpoch uint64
+	Markers       Markers
+	// IsGenesisOriginal is true if Genesis is known to be unedited since the first start.
+	IsGenesisOriginal bool
 }
 
 // LoadReplica reads a replica directory and checks that its files belong together.
@@ -80,6 +83,8 @@ func LoadReplica(directory string) (*Replica, error) {
 		DataDirectory:      GetDataDirectory(directory),
 		SignerKey:          signerKey,
 		RestoredEpoch:      settings.RestoredEpoch,
+		Markers:            locateMarkers(directory, document.RegistryID, settings.RestoredEpoch),
+		IsGenesisOriginal:  isGenesisOriginal(document, filepath.Join(directory, genesisFile), GetDataDirectory(directory)),
 	}, nil
 }
 
@@ -127,6 +132,7 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 		document.Save(filepath.Join(directory, genesisFile)),
 		issueKeyPair(layout, filepath.Join(directory, peerName), issuePeer),
 		IssueServerCertificate(layout, filepath.Join(directory, apiName), clientURL.Hostname()),
+		copyMarkers(layout, locateMarkers(directory, document.RegistryID, 0), document.RegistryID),
 		filesystem.ReplaceFile(filepath.Join(directory, replicaFile), settings, publicFileMode),
 	); err != nil {
 		return errors.Join(err, os.RemoveAll(directory))

@@ -21,14 +21,19 @@ import (
 // Each function here changes only the cluster directory, returns the paths that it wrote, and can be repeated after
 // an interruption. If it cannot write one of its files, it replaces none.
 
-// RotateOperatorToken replaces the operator token, and its hash in every genesis file.
+// RotateOperatorToken replaces the operator token, and its hash in every genesis file. Each replica gets a marker of the earlier one.
 func RotateOperatorToken(layout Layout) ([]string, error) {
 	token := rand.Text()
 	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.OperatorTokenHash = sha256.Sum256([]byte(token)) })
 	if err != nil {
 		return nil, err
 	}
-	return replaceFiles(append(files, filesystem.File{Path: layout.OperatorTokenPath(), Content: []byte(token + "\n"), Mode: privateFileMode}))
+	markerFiles, err := buildRetiredTokenFiles(layout)
+	if err != nil {
+		return nil, err
+	}
+	files = append(files, filesystem.File{Path: layout.OperatorTokenPath(), Content: []byte(token + "\n"), Mode: privateFileMode})
+	return replaceFiles(append(files, markerFiles...))
 }
 
 // AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.

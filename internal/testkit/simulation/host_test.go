@@ -34,6 +34,10 @@ type host struct {
 	// failingOperation is the file operation that fails until diskFailingUntil.
 	failingOperation errorfs.OpKind
 
+	// knownMemberIDs and isGenesisUnverified describe the files outside the disk.
+	knownMemberIDs      []uint64
+	isGenesisUnverified bool
+
 	failsSnapshots bool // as a source
 
 	// sendDelay is added to every message that the host sends.
@@ -54,16 +58,18 @@ func (h *host) startProcess() {
 	started := &process{host: h, store: store, clockOffset: c.drawDuration(time.Hour)}
 	h.process = started
 	started.core, err = core.New(core.Config{
-		ID:              h.id,
-		InitialMembers:  c.initialMembers,
-		FS:              errorfs.Wrap(h.disk.log, errorfs.InjectorFunc(h.injectDiskError)),
-		Directory:       "/log",
-		StateMachine:    observedStore{Store: store, host: h},
-		Environment:     started,
-		ElectionTimeout: electionTimeout,
-		Limits:          c.limits,
-		Seed:            c.random.Uint64(),
-		Logger:          c.logger.With("replica", h.id),
+		ID:                  h.id,
+		InitialMembers:      c.initialMembers,
+		KnownMemberIDs:      h.knownMemberIDs,
+		IsGenesisUnverified: h.isGenesisUnverified,
+		FS:                  errorfs.Wrap(h.disk.log, errorfs.InjectorFunc(h.injectDiskError)),
+		Directory:           "/log",
+		StateMachine:        observedStore{Store: store, host: h},
+		Environment:         started,
+		ElectionTimeout:     electionTimeout,
+		Limits:              c.limits,
+		Seed:                c.random.Uint64(),
+		Logger:              c.logger.With("replica", h.id),
 	})
 	require.NoError(c.t, err)
 	started.status = started.core.GetStatus()

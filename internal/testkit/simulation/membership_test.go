@@ -192,3 +192,20 @@ func TestReturningFollowerAcceptsLeaderThatWasRemovedAndAddedAgain(t *testing.T)
 	c.waitUntilReady(returning)
 	require.True(t, readded.isLeader())
 }
+
+func TestOneMarkerOfStoppedVoterPreventsFirstStart(t *testing.T) {
+	c := startCluster(t, 3)
+	added := c.addVoter(c.hosts[0])
+	added.stopProcess()
+	c.hosts[1].knownMemberIDs = c.hosts[0].getStatus().Membership.GetVoters()
+	for _, wiped := range c.hosts[:3] {
+		wiped.restartWithDisk(newDisk())
+	}
+	c.runFor(5 * time.Second)
+	for _, wiped := range c.hosts[:3] {
+		require.ErrorContains(t, wiped.getStatus().Refusal, "the replicas [4] may hold the registry")
+	}
+	added.startProcess()
+	c.runFor(5 * time.Second)
+	require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+}

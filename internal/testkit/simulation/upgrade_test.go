@@ -243,3 +243,68 @@ func TestInitialMemberRemovedUnderEarlierRulesIsIgnored(t *testing.T) {
 	c.removeUnderEarlierRules(c.hosts[3])
 	require.False(t, c.isHeardWithoutQuorum(c.hosts[3], c.hosts[0]))
 }
+
+func TestUpgradeWithoutAnySyncedStateDistrustsEquallyEditedFiles(t *testing.T) {
+	c := startCluster(t, 5)
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(statemachine.RulesVersion, false)
+		upgraded.isGenesisUnverified = true
+	}
+	c.initialMembers = c.initialMembers[:3]
+	for _, started := range c.hosts[:3] {
+		started.startProcess()
+	}
+	c.runFor(5 * time.Second)
+	for _, waiting := range c.hosts[:3] {
+		require.ErrorContains(t, waiting.getStatus().Refusal, "`bcr cluster vouch` rebuilds the state")
+	}
+}
+
+func TestUpgradeAfterCrashReplaysUnderUnverifiedGenesisOnlyAfterVouch(t *testing.T) {
+	for _, rulesVersion := range []uint32{1, statemachine.RulesVersion} {
+		c := startClusterWithoutCompaction(t, 3)
+		c.allowsEarlierRules = true
+		c.runFor(time.Second)
+		index := c.requireWrite(c.hosts[0])
+		for _, upgraded := range c.hosts {
+			upgraded.stopWithEarlierLog(rulesVersion, false)
+			upgraded.isGenesisUnverified = true
+		}
+		for _, started := range c.hosts {
+			started.startProcess()
+		}
+		c.runFor(5 * time.Second)
+		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+		require.NoError(t, c.vouchForHost(c.hosts[1]))
+		c.waitUntilReady(c.hosts...)
+		require.Greater(t, c.requireWrite(c.hosts[0]), index)
+	}
+}
+
+func TestRestoredRegistryStartsAfterVouchIfMostStatesAreLostAtAnUpgrade(t *testing.T) {
+	c := startCluster(t, 3)
+	require.NoError(t, c.hosts[0].process.store.BeginEpoch(7, false))
+	restored := disk{log: newDisk().log, state: c.hosts[0].disk.copySynced().state}
+	c.ignoresInvariants = true // The history of the first epoch ends at the backup.
+	for _, replaced := range c.hosts {
+		replaced.restartWithDisk(restored)
+	}
+	c.waitUntilReady(c.hosts...)
+	index := c.hosts[0].getStatus().AppliedIndex
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(statemachine.RulesVersion, true)
+	}
+	c.hosts[0].startProcess()
+	for _, damaged := range c.hosts[1:] {
+		damaged.restartWithEmptyState()
+	}
+	c.runFor(5 * time.Second)
+	require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+	for _, damaged := range c.hosts[1:] {
+		require.ErrorContains(t, damaged.getStatus().Refusal, "`bcr cluster vouch` copies a snapshot")
+		require.NoError(t, c.vouchForHost(damaged))
+	}
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.hosts[1].getStatus().AppliedIndex, index)
+	require.EqualValues(t, 7, c.hosts[1].process.store.GetEpoch())
+}
