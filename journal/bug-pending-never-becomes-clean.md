@@ -9,10 +9,17 @@
 - **Tests:** `TestVerdictIsPendingExactlyIfWaitingMakesItClean` and the others in `deadlines_test.go`. The first fails without the fix.
 - **Reproductions:** `pending-never-becomes-clean`.
 - **Cost:** usually one more search for a `PENDING` wallet without such a series, and 24 bytes for each followed wallet. Speed was not measured.
-- **What remains:** a series whose window is below `max_age` by less than the chain's delay of finality still gives `PENDING`.
-  `GetGaps` with `max_age_ms` ignores an account's late claims (`TestAccountReplacesItsLateClaimOnce`). `bcr claim submit` sends that field
+- **Gaps:** `GetGaps` with `max_age_ms` ignores an account's late claims (`TestAccountReplacesItsLateClaimOnce`). `bcr claim submit` sends that field
   (`TestSubmitReplacesItsOwnLateClaimOnce`). So does the TypeScript planner (the test of a late claim in `test/web/package.test.js`, which fails without it).
 - **Failed attempts:** a rule for each claim's own last block was not built, because it excludes the early parts of a history that needs several claims.
   The stream at first reported its cohort's outcome after a search, without the wallet's deadlines. The property test showed that.
-- **Still open:** the series with such a window (`TestKnownIssueSeriesWindowNearMaxAgeStaysPending`). It has no reproduction script. No fix was
-  attempted: the registry does not know how late future blocks will be committed.
+
+## A series whose window is just below max_age
+
+- **Symptom:** the verdict stayed `PENDING` for ever if the window was below `max_age` by less than the time from a block to its claim. There is no reproduction script.
+- **Cause:** only the window was compared with `max_age`.
+- **Fix:** the series' last open claim shows that time. If its block is too old at its deadline, the series does not keep coverage recent, and its open claims
+  get the deadline check too. `GetGaps` with `max_age_ms` then lists their heights, so a borrower can claim them with a shorter window.
+- **Tests:** `TestSeriesIsPendingOnlyIfItsBlocksAreRecentOnceFinal` and `TestBorrowerCanReplaceASeriesClaimThatIsFinalTooLate`.
+- **Cost:** two more reads for each series in a view. While a series is too late, a stream searches each wallet again after each of its claims. Neither was measured.
+  The last claim's deadline stands for the series' earlier open claims, so such a verdict can go from `UNKNOWN` to `CLEAN` without `PENDING`.

@@ -37,6 +37,15 @@ type SeriesCoverage struct {
 	FirstHeight *uint64
 	// Ranges is ascending and disjoint.
 	Ranges []SeriesRange
+	// LastOpen is zero unless the claim that completes the last range is open.
+	LastOpen OpenSeriesClaim
+}
+
+// OpenSeriesClaim says when a series' block of Timestamp will have final coverage.
+type OpenSeriesClaim struct {
+	Timestamp uint64
+	// Deadline assumes that a window which no tick has started starts now.
+	Deadline ClockReading
 }
 
 // ListSeriesCoverage returns the coverage of each series, retired or not, by id. Only the first call on a view reads
@@ -54,9 +63,26 @@ func (v *View) loadSeriesCoverage() (coverages []SeriesCoverage, err error) {
 		if coverage.Ranges, err = loader.listSeriesRanges(series); err != nil {
 			return nil, err
 		}
+		if last := len(coverage.Ranges) - 1; last >= 0 && coverage.Ranges[last].Stage != StageFinal {
+			if coverage.LastOpen, err = loader.loadLastOpenClaim(series.GetId(), coverage.Ranges[last]); err != nil {
+				return nil, err
+			}
+		}
 		coverages = append(coverages, coverage)
 	}
 	return coverages, nil
+}
+
+func (l *claimLoader) loadLastOpenClaim(seriesID uint64, last SeriesRange) (OpenSeriesClaim, error) {
+	stored, err := l.loadSeriesClaim(seriesID, getLastPosition(claim.Bound{Height: last.ThroughHeight + 1}))
+	if err != nil {
+		return OpenSeriesClaim{}, err
+	}
+	deadline, err := l.loadDeadline(stored)
+	if stored.sequence > l.counters.StartedThrough {
+		deadline = addSaturating(l.counters.ClockMs, stored.record.GetWindowMs())
+	}
+	return OpenSeriesClaim{Timestamp: last.ThroughTimestamp, Deadline: deadline}, err
 }
 
 // seriesSegment is a non-empty part of a run whose claims have one stage.

@@ -53,6 +53,8 @@ type sharedProgress struct {
 	hasLoss bool
 	// hasSweep reports that more claims on wallets are swept.
 	hasSweep bool
+	// hasSeriesDeadlineChange reports that the LastOpen of a series differs.
+	hasSeriesDeadlineChange bool
 	// lostHeight is the lowest height at which a series lost a stage, or math.MaxUint64.
 	lostHeight uint64
 	// gains has, for each stage, the heights at which a series has newly reached it.
@@ -78,6 +80,7 @@ func (s *sharedState) compareWith(previous *sharedState) sharedProgress {
 		var previousRanges []registry.SeriesRange
 		if i < len(previous.series) {
 			previousRanges = previous.series[i].Ranges
+			progress.hasSeriesDeadlineChange = progress.hasSeriesDeadlineChange || previous.series[i].LastOpen != s.series[i].LastOpen
 		}
 		progress.addSeriesChanges(previousRanges, s.series[i].Ranges)
 	}

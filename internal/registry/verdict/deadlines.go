@@ -25,12 +25,14 @@ type deadlineCheck struct {
 	minOffset, maxOffset int64
 	// hasUnstartedWindow reports that the next tick can postpone a deadline that was compared.
 	hasUnstartedWindow bool
+	// hasSeries reports that the deadline of a series was compared.
+	hasSeries bool
 }
 
 // getClockOffset returns what converts the time of a block into the challenge clock at which it reaches max_age. It is constant
 // while that clock keeps pace with the lender's.
 func (e *evaluation) getClockOffset() int64 {
-	return int64(e.view.ClockMs()) - int64(e.policy.ageLimitMs)
+	return int64(e.view.ClockMs()) - e.policy.ageLimitMs
 }
 
 // dependsOnDeadlines reports whether only open claims reach the policy's target, and no series will keep their coverage recent.
@@ -67,13 +69,39 @@ func (s *search) findMinStage(next *span, getDeadline func(*registry.Span) (regi
 	}
 	check.hasUnstartedWindow = check.hasUnstartedWindow || !s.view.HasStartedWindows(&next.Span)
 	deadline, err := getDeadline(&next.Span)
-	requiredOffset := int64(min(deadline, math.MaxInt64)) - check.endMs
-	if check.clockOffset < requiredOffset {
-		check.maxOffset = min(check.maxOffset, requiredOffset-1)
+	if !check.admitsDeadline(deadline) {
 		return registry.StageFinal, err
 	}
-	check.minOffset = max(check.minOffset, requiredOffset)
 	return s.minStage, err
+}
+
+// admitsDeadline reports whether an open claim with deadline counts, and records the clock offsets for which that holds.
+func (c *deadlineCheck) admitsDeadline(deadline registry.ClockReading) bool {
+	requiredOffset := int64(min(deadline, math.MaxInt64)) - c.endMs
+	if c.clockOffset < requiredOffset {
+		c.maxOffset = min(c.maxOffset, requiredOffset-1)
+		return false
+	}
+	c.minOffset = max(c.minOffset, requiredOffset)
+	return true
+}
+
+// admitsSeries is admitsDeadline for all open claims of a series, of which lastOpen is the last.
+func (c *deadlineCheck) admitsSeries(lastOpen *registry.OpenSeriesClaim) bool {
+	c.hasSeries = true
+	return c.admitsDeadline(lastOpen.Deadline)
+}
+
+// isFinalTooLate reports whether the block of lastOpen exceeds the max_age of selected at its deadline. Unlike the series' window,
+// that includes the time that the chain and the keeper take to get a block claimed.
+func (e *evaluation) isFinalTooLate(lastOpen registry.OpenSeriesClaim, selected selection) bool {
+	remainingMs := int64(min(lastOpen.Deadline, math.MaxInt64)) - int64(e.view.ClockMs())
+	return selected.maxAgeMs != 0 && lastOpen.Deadline != 0 && remainingMs > e.getTimeToMaxAgeMs(lastOpen.Timestamp, selected)
+}
+
+// getTimeToMaxAgeMs returns the time until a block of timestamp exceeds the max_age of selected. It is negative afterwards.
+func (e *evaluation) getTimeToMaxAgeMs(timestamp uint64, selected selection) int64 {
+	return int64(timestamp)*1000 + int64(min(selected.maxAgeMs, math.MaxInt64/2)) - e.policy.nowMs
 }
 
 // isCurrent reports whether c holds for a wallet whose claims have not changed.
@@ -85,7 +113,7 @@ func (c *deadlineCheck) isCurrent(history historyFrontiers, clockOffset int64) b
 func (c *deadlineCheck) mayChangeWith(progress *sharedProgress) bool {
 	endHeight := c.history.claimed.nextHeight
 	isAfterEnd := func(gain heightRange) bool { return max(gain.from, c.end.nextHeight) < min(gain.through+1, endHeight) }
-	return c.hasUnstartedWindow || progress.lostHeight < endHeight ||
+	return c.hasUnstartedWindow || c.hasSeries && progress.hasSeriesDeadlineChange || progress.lostHeight < endHeight ||
 		slices.ContainsFunc(progress.gains[registry.StageOpen], isAfterEnd) || slices.ContainsFunc(progress.gains[registry.StageFinal], isAfterEnd)
 }
 
@@ -119,10 +147,14 @@ func (e *evaluation) removeLateSpans(openCount int) error {
 	return nil
 }
 
-// removeLateSeriesSpans removes the open claims of each series whose window exceeds the max_age of selected. selectSeries has
-// raised their stage to final.
+// removeLateSeriesSpans removes the open claims of each series that cannot meet the max_age of selected. selectSeries has
+// raised their stage to final. A series that is still behind that age stays, because a later claim can continue it.
 func (e *evaluation) removeLateSeriesSpans(selected selection) error {
-	if !slices.ContainsFunc(e.seriesSpans, func(next span) bool { return selected.exceedsMaxAge(next.MinWindowMs) }) {
+	isLate := func(next span) bool {
+		return selected.exceedsMaxAge(next.MinWindowMs) ||
+			e.isFinalTooLate(*next.lastOpen, selected) && e.getTimeToMaxAgeMs(next.lastOpen.Timestamp, selected) >= 0
+	}
+	if !slices.ContainsFunc(e.seriesSpans, isLate) {
 		return nil
 	}
 	key := e.series.key
@@ -133,7 +165,7 @@ func (e *evaluation) removeLateSeriesSpans(selected selection) error {
 	}
 	e.seriesSpans = nil
 	for i, next := range actual.spans {
-		if next.knownStage == registry.StageFinal || !selected.exceedsMaxAge(next.MinWindowMs) {
+		if next.knownStage == registry.StageFinal || !isLate(next) {
 			e.seriesSpans = append(e.seriesSpans, e.series.spans[i])
 		}
 	}

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -144,9 +145,14 @@ func TestFinalSeriesClaimReplacesALateClaim(t *testing.T) {
 
 // hasAccountGaps reports whether account must seal a claim with windowMs to cover the borrower through the head.
 func (l *agingLender) hasAccountGaps(t *testing.T, account common.Address, windowMs uint64) bool {
+	return l.hasAccountGapsAfter(t, account, windowMs, 0)
+}
+
+// hasAccountGapsAfter is hasAccountGaps for a head that is ageMs old.
+func (l *agingLender) hasAccountGapsAfter(t *testing.T, account common.Address, windowMs, ageMs uint64) bool {
 	required, err := verdict.PolicyFromProto(&bcrv1.Policy{
 		Filter: l.policy.Filter.ToProto(), AllowNonstandard: true, MinWindowMs: windowMs,
-		NowTimestamp: l.state.Chain.Header(9).Timestamp, Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: 9},
+		NowTimestamp: l.state.Chain.Header(9).Timestamp + ageMs/1000, Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: 9},
 	}, l.state.Chain.Source, l.now)
 	require.NoError(t, err)
 	required.GapsMaxAgeMs = agingMaxAgeMs
@@ -178,4 +184,63 @@ func TestLateSeriesClaimIsAGapUntilItIsFinal(t *testing.T) {
 	require.True(t, lender.hasAccountGaps(t, common.Address{1}, registrytest.WindowMs))
 	lender.state.AdvanceClock(agingMaxAgeMs)
 	require.False(t, lender.hasAccountGaps(t, common.Address{1}, registrytest.WindowMs))
+}
+
+func TestSeriesIsPendingOnlyIfItsBlocksAreRecentOnceFinal(t *testing.T) {
+	const blockIntervalMs = 12_000
+	for windowMs, expectedKinds := range map[uint64][]bcrv1.VerdictKind{
+		agingMaxAgeMs - blockIntervalMs:        {pending, clean},
+		agingMaxAgeMs - blockIntervalMs + 1000: {unknown},
+	} {
+		lender := newAgingLender(t)
+		definition := lender.state.NewSeriesDefinition()
+		definition.FirstHeight, definition.WindowMs = new(uint64), windowMs
+		lender.state.MustApply(registry.EncodeAddSeries(definition))
+		lender.readAfter(t, blockIntervalMs) // Each block is committed this long after its timestamp.
+		var kinds []bcrv1.VerdictKind
+		for fromHeight := uint64(0); fromHeight < 10+2*agingMaxAgeMs/blockIntervalMs; fromHeight = lender.state.Chain.Head() {
+			statement := lender.state.NewSeriesClaim(fromHeight, lender.state.Chain.Head())
+			statement.WindowMs = windowMs
+			lender.state.Seal(statement)
+			kinds = append(kinds, lender.readAfter(t, windowMs%blockIntervalMs).GetKind(), lender.readAfter(t, blockIntervalMs-windowMs%blockIntervalMs).GetKind())
+			lender.state.AddBlocks(1)
+		}
+		require.ElementsMatch(t, expectedKinds, slices.Compact(slices.Sorted(slices.Values(kinds))), windowMs)
+	}
+}
+
+func TestBorrowerCanReplaceASeriesClaimThatIsFinalTooLate(t *testing.T) {
+	const delayMs = 12_000
+	for _, windowMs := range []uint64{agingMaxAgeMs - delayMs, agingMaxAgeMs - delayMs + 1} {
+		lender, isLate := newAgingLender(t), windowMs+delayMs > agingMaxAgeMs
+		definition, statement := lender.state.NewSeriesDefinition(), lender.state.NewSeriesClaim(0, 9)
+		definition.FirstHeight, definition.WindowMs, statement.WindowMs = new(uint64), windowMs, windowMs
+		lender.state.MustApply(registry.EncodeAddSeries(definition))
+		lender.readAfter(t, delayMs)
+		lender.state.Seal(statement)
+		require.Equal(t, isLate, len(lender.readAfter(t, 0).GetGaps()) > 0)
+		require.Equal(t, isLate, lender.hasAccountGapsAfter(t, common.Address{1}, registrytest.WindowMs, delayMs))
+		lender.sealClaim(0, 9, registrytest.WindowMs)
+		requireVerdict(t, pending, historyOpen, lender.readAfter(t, 0))
+		requireVerdict(t, clean, noReason, lender.readAfter(t, registrytest.WindowMs))
+	}
+}
+
+func TestVerdictIsSteadyNearADeadlineIfTheLendersClockAgrees(t *testing.T) {
+	const stepMs = 100
+	for _, skew := range []time.Duration{-400 * time.Millisecond, 0, 400 * time.Millisecond} {
+		for windowMs, expected := range map[uint64]bcrv1.VerdictKind{agingMaxAgeMs - 1000: pending, agingMaxAgeMs - 900: unknown} {
+			lender := newAgingLender(t)
+			lender.sealClaim(0, 9, windowMs)
+			for step := range 25 {
+				now := time.Unix(int64(lender.state.Chain.Header(9).Timestamp)+1, 0).Add(time.Duration(step) * stepMs * time.Millisecond)
+				required, err := verdict.PolicyFromProto(&bcrv1.Policy{
+					Filter: lender.policy.Filter.ToProto(), AllowNonstandard: true, MaxAgeMs: agingMaxAgeMs, MaxLagOff: true, NowTimestamp: uint64(now.Add(skew).Unix()),
+				}, lender.state.Chain.Source, now)
+				require.NoError(t, err)
+				require.Equal(t, expected, readLinearizably(t, lender.evaluator, lender.state, required, registrytest.Borrower).GetKind(), "%v, step %d", skew, step)
+				lender.state.AdvanceClock(stepMs)
+			}
+		}
+	}
 }

@@ -114,24 +114,6 @@ func TestKnownIssueMixedPartialFiltersCostTimeForEachClaim(t *testing.T) {
 	require.Greater(t, yieldCount, 3*countYields("nested partial filter", 4000))
 }
 
-// Expected to fail: a verdict is PENDING only if waiting makes it CLEAN.
-func TestKnownIssueSeriesWindowNearMaxAgeStaysPending(t *testing.T) {
-	const blockIntervalMs, windowMs = 12_000, agingMaxAgeMs - 4000
-	lender := newAgingLender(t)
-	definition := lender.state.NewSeriesDefinition()
-	definition.FirstHeight, definition.WindowMs = new(uint64), windowMs
-	lender.state.MustApply(registry.EncodeAddSeries(definition))
-	lender.readAfter(t, blockIntervalMs) // Each block is committed this long after its timestamp.
-	for fromHeight := uint64(0); fromHeight < 10+3*agingMaxAgeMs/blockIntervalMs; fromHeight = lender.state.Chain.Head() {
-		statement := lender.state.NewSeriesClaim(fromHeight, lender.state.Chain.Head())
-		statement.WindowMs = windowMs
-		lender.state.Seal(statement)
-		requireVerdict(t, pending, historyOpen, lender.readAfter(t, blockIntervalMs))
-		lender.state.AddBlocks(1)
-	}
-	require.Greater(t, lender.readAfter(t, 0).GetFinalHeight(), uint64(9))
-}
-
 // Expected to fail: single reads give one verdict while no claim changes and the challenge clock keeps pace with the lender's.
 func TestKnownIssueVerdictAlternatesNearClaimDeadline(t *testing.T) {
 	const stepMs = 500

@@ -35,11 +35,12 @@ type Policy struct {
 	// An age is 0 if it does not apply.
 	maxAge, maxHeadAge time.Duration
 	fixedTimestamp     uint64
-	// ageLimitMs is the lender's time minus maxAge, in Unix milliseconds.
-	ageLimitMs uint64
-	// The lender's clock read startTimestamp at startTime.
-	startTimestamp uint64
-	startTime      time.Time
+	// nowMs is the lender's time, and ageLimitMs that minus maxAge, in Unix milliseconds.
+	nowMs, ageLimitMs int64
+	// The lender's clock read startTimestamp, and about startFractionMs more, at startTime.
+	startTimestamp  uint64
+	startFractionMs int64
+	startTime       time.Time
 	// IgnoresSeries restricts coverage to the claims on the wallet.
 	IgnoresSeries bool
 	// GapsMaxAgeMs is the max_age_ms of a GetGapsRequest.
@@ -52,6 +53,10 @@ type Policy struct {
 
 // minTargetTimestamp is not 0, which would select TargetHeight as the end of the gaps.
 const minTargetTimestamp = 1
+
+// maxClockSkewMs is how far a lender's clock, which a request has in whole seconds, may be from the replica's for that to supply
+// the milliseconds. Only the deadlines of open claims are compared with those.
+const maxClockSkewMs = 500
 
 // PolicyFromProto validates message for a registry of source, and applies its defaults. now stands in for an absent
 // clock of the lender.
@@ -76,6 +81,10 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 		required.version = builtin.Version
 	}
 	required.startTimestamp, required.startTime = cmp.Or(message.GetNowTimestamp(), uint64(now.Unix())), now
+	if fractionMs := now.UnixMilli() - int64(required.startTimestamp)*1000; -maxClockSkewMs <= fractionMs && fractionMs < 1000+maxClockSkewMs {
+		required.startFractionMs = fractionMs
+	}
+	required.nowMs = int64(required.startTimestamp)*1000 + required.startFractionMs
 	switch target := message.GetTarget().(type) {
 	case *bcrv1.Policy_ThroughHeight:
 		required.TargetHeight = target.ThroughHeight
@@ -130,9 +139,10 @@ func (p *Policy) checkPolicyDate(view *registry.View) error {
 func (p *Policy) AdvanceClock(now time.Time) {
 	nowTimestamp := p.startTimestamp + uint64(now.Sub(p.startTime)/time.Second)
 	subtractAge := func(age time.Duration) uint64 { return nowTimestamp - min(uint64(age/time.Second), nowTimestamp) }
+	p.nowMs = int64(p.startTimestamp)*1000 + p.startFractionMs + now.Sub(p.startTime).Milliseconds()
 	if p.maxAge != 0 {
 		p.TargetTimestamp = max(subtractAge(p.maxAge), p.fixedTimestamp, minTargetTimestamp)
-		p.ageLimitMs = subtractAge(p.maxAge)*1000 + uint64((now.Sub(p.startTime) % time.Second).Milliseconds())
+		p.ageLimitMs = max(p.nowMs-p.maxAge.Truncate(time.Second).Milliseconds(), 0)
 	}
 	if p.maxHeadAge != 0 {
 		p.MinHeadTimestamp = subtractAge(p.maxHeadAge)

@@ -14,6 +14,8 @@ type span struct {
 	registry.Span
 	// seriesID is 0 for claims on the wallet. The spans of a series are shared, and immutable.
 	seriesID uint64
+	// lastOpen is that of the series, or nil.
+	lastOpen *registry.OpenSeriesClaim
 	// knownStage is the stage of a series' span, and a lower bound for any other.
 	knownStage registry.Stage
 	// isTransient reports that the span's group does not retain it.
@@ -30,7 +32,7 @@ type selection struct {
 	minBond, minWindowMs uint64
 	// maxAgeMs, unless 0, excludes the open claims of a series whose window is not shorter.
 	maxAgeMs uint64
-	// deadlines, unless nil, excludes the open claims on the wallet that become final too late.
+	// deadlines, unless nil, excludes the open claims that become final too late.
 	deadlines *deadlineCheck
 }
 
@@ -342,8 +344,10 @@ func (s *search) isCoverage(next *span) (bool, error) {
 	switch {
 	case next.MinBond < s.minBond || next.MinWindowMs < s.minWindowMs:
 		return false, nil
-	case next.seriesID != 0 || next.knownStage == registry.StageFinal:
+	case next.knownStage == registry.StageFinal:
 		return true, nil
+	case next.seriesID != 0:
+		return s.deadlines == nil || s.deadlines.admitsSeries(next.lastOpen), nil
 	case next.IsGroup() && (next.FromHeight != s.nextHeight || next.terms == nil || s.getTermFrontier(next.terms.getFirstTerm()).nextHeight != s.nextHeight):
 		return false, nil
 	}

@@ -35,6 +35,7 @@ type seriesCoverage struct {
 type activeSeries struct {
 	firstHeight, bond, windowMs uint64
 	terms                       *termSet
+	lastOpen                    registry.OpenSeriesClaim
 }
 
 // needsWalletClaim reports whether reason is about a block of the tail for which the active series lack a term of the policy.
@@ -53,7 +54,8 @@ func (e *evaluation) hasActiveSeries(height uint64, selected selection) bool {
 	for term := range e.allTerms.listTerms {
 		claimsTerm := func(series activeSeries) bool {
 			return series.firstHeight <= height && series.terms.hasTerm(term) &&
-				series.bond >= selected.minBond && series.windowMs >= selected.minWindowMs && !selected.exceedsMaxAge(series.windowMs)
+				series.bond >= selected.minBond && series.windowMs >= selected.minWindowMs && !selected.exceedsMaxAge(series.windowMs) &&
+				!e.isFinalTooLate(series.lastOpen, selected)
 		}
 		if !slices.ContainsFunc(e.series.active, claimsTerm) {
 			return false
@@ -100,10 +102,10 @@ func (e *evaluation) loadSeriesCoverage(key seriesKey) (*seriesCoverage, error) 
 // addSeries adds the ranges of series. A search prefers them to claims on the wallet, because they need no read.
 func (c *seriesCoverage) addSeries(series *registry.SeriesCoverage, terms *termSet) {
 	if !series.IsRetired && series.FirstHeight != nil {
-		c.active = append(c.active, activeSeries{*series.FirstHeight, series.Bond, series.WindowMs, terms})
+		c.active = append(c.active, activeSeries{*series.FirstHeight, series.Bond, series.WindowMs, terms, series.LastOpen})
 	}
 	for _, covered := range series.Ranges {
-		c.spans = append(c.spans, span{seriesID: series.ID, terms: terms, knownStage: max(covered.Stage, c.key.minStage), Span: registry.Span{
+		c.spans = append(c.spans, span{seriesID: series.ID, lastOpen: &series.LastOpen, terms: terms, knownStage: max(covered.Stage, c.key.minStage), Span: registry.Span{
 			FilterID: series.FilterID, Priority: math.MaxUint64,
 			MinBond: series.Bond, MaxBond: series.Bond, MinWindowMs: series.WindowMs, MaxWindowMs: series.WindowMs,
 			FromHeight: covered.FromHeight, ThroughHeight: covered.ThroughHeight, ThroughTimestamp: covered.ThroughTimestamp,
