@@ -80,6 +80,7 @@ type Client struct {
 	config   Config
 	gateways *gatewaySet
 	replicas *replicaSet
+	uploads  uploadQueue
 }
 
 // New returns a client. It connects on first use.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -63,18 +65,27 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 	target := client.replicas.startFailover(ctx, false)
 	// stalledTime is the time without progress. A wait adds at most its timeout, because any excess is a pause of this process.
 	stalledTime, waitStart := time.Duration(0), time.Now()
+	// uploadTime extends the wait for a first response. It is positive while the stream has a slot of client.uploads.
+	var uploadTime time.Duration
 	endWait := func() {
-		stalledTime, waitStart = stalledTime+min(time.Since(waitStart), idleTimeout+maxBackoff), time.Now()
+		stalledTime, waitStart = stalledTime+min(time.Since(waitStart), idleTimeout+uploadTime+maxBackoff), time.Now()
 	}
 	// isMisconfigured describes the latest attempt at each URL.
 	isMisconfigured := make([]bool, len(client.replicas.urls))
 	for {
 		var handleErr error
-		openTime := time.Now()
+		openTime, isOpened := time.Now(), false
+		endUpload := func() {
+			if endWait(); uploadTime > 0 {
+				client.uploads.releaseSlot(isOpened, time.Since(openTime) < idleTimeout/4)
+			}
+			uploadTime = 0
+		}
 		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
-		streamErr := readStream(streamCtx, open, request, idleTimeout, func(response *Response) bool {
+		streamErr := readStream(streamCtx, open, request, idleTimeout+uploadTime, idleTimeout, func(response *Response) bool {
 			client.replicas.silence.recordData(target.index)
-			if endWait(); isProgress(response) || time.Since(openTime) > client.config.RetryTimeout {
+			isOpened = true
+			if endUpload(); isProgress(response) || time.Since(openTime) > client.config.RetryTimeout {
 				stalledTime, target.failureCount = 0, 0
 			}
 			handleErr = handle(response)
@@ -82,6 +93,8 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 			return handleErr == nil
 		})
 		cancelStream()
+		endUpload()
+		hasTimedOut := !isOpened && time.Since(openTime) >= idleTimeout
 		if errors.Is(handleErr, errStreamComplete) {
 			return nil
 		}
@@ -100,6 +113,13 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		if endWait(); !apierror.IsRetryable(failure) || stalledTime > client.config.RetryTimeout {
 			return failure
 		}
+		if requestBytes := int64(proto.Size(any(request).(proto.Message))); hasTimedOut && requestBytes > upload.LargeBytes {
+			queuedTime, hasSlot := client.uploads.acquireSlot(ctx, client.config.RetryTimeout-stalledTime)
+			if !hasSlot {
+				return cmp.Or(ctx.Err(), error(failure))
+			}
+			stalledTime, waitStart, uploadTime = stalledTime+queuedTime, time.Now(), upload.GetMaxDuration(requestBytes)
+		}
 	}
 }
 
@@ -117,11 +137,11 @@ func confirmsCleanVerdicts(response *bcrv1.StreamVerdictsResponse) bool {
 }
 
 // readStream passes one stream's responses to yield until it returns false, and otherwise returns why the
-// stream ended. Time spent in yield does not count toward idleTimeout.
-func readStream[Request, Response any](ctx context.Context, open openStreamFunc[Request, Response], request *Request, idleTimeout time.Duration, yield func(*Response) bool) error {
+// stream ended. firstTimeout applies to the first response. Time spent in yield does not count toward idleTimeout.
+func readStream[Request, Response any](ctx context.Context, open openStreamFunc[Request, Response], request *Request, firstTimeout, idleTimeout time.Duration, yield func(*Response) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	idleTimer := time.AfterFunc(idleTimeout, cancel)
+	idleTimer := time.AfterFunc(firstTimeout, cancel)
 	defer idleTimer.Stop()
 	stream, err := open(ctx, request)
 	if err != nil {

@@ -7,6 +7,7 @@ import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Verdict, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
 import { probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
+import { UploadQueue } from "./upload-queue.js";
 
 const maxBackoffMs = 200;
 const timeoutGrowthFactor = 1.5;
@@ -34,6 +35,7 @@ export interface FailoverOptions {
 /** A Connect transport that spreads concurrent calls over several servers, and resends a unary call to another after a failure. */
 export class FailoverTransport implements Transport {
   readonly #servers: ServerSet;
+  readonly #uploads = new UploadQueue();
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
 
@@ -154,56 +156,77 @@ export class FailoverTransport implements Transport {
   /**
    * Yields the messages of an endless stream with heartbeats. If it ends, fails or is silent for the attempt timeout,
    * openStream is called again for the next server. It throws once, for the retry timeout, no stream has lasted or had a
-   * response that isProgress accepts.
+   * response that isProgress accepts. requestBytes is the approximate size of each request.
    */
   async *followStream<Response>(
     openStream: (transport: Transport, signal: AbortSignal) => AsyncIterable<Response>,
     { signal, onRetry }: RetryOptions,
     isProgress: (response: Response) => boolean,
+    requestBytes: number,
   ): AsyncGenerator<{ response: Response; switchServer(): void }> {
     let timeoutMs = this.#attemptTimeoutMs;
     let stalledMs = 0;
     let waitStart = performance.now();
+    /** Extends the wait for a first response. It is positive while the stream has a slot of #uploads. */
+    let uploadMs = 0;
     // A wait adds at most its timeout, because any excess is a pause of this process.
     const endWait = () => {
-      stalledMs += Math.min(performance.now() - waitStart, timeoutMs + maxBackoffMs);
+      stalledMs += Math.min(performance.now() - waitStart, timeoutMs + uploadMs + maxBackoffMs);
       waitStart = performance.now();
     };
-    for await (const { server, attempt, triedServers } of this.#iterateAttempts(streamProbeDelayMs, signal)) {
-      const expireAttempt = () => {
-        attempt.abort(new Error(`the stream was silent for ${Math.round(timeoutMs)} ms`));
-        if (triedServers.size === this.#servers.size) timeoutMs = Math.min(timeoutMs * timeoutGrowthFactor, maxStreamTimeoutMs);
-      };
-      let timer = setTimeout(expireAttempt, timeoutMs);
-      const openTime = performance.now();
-      let isSwitching = false;
-      const switchServer = () => {
-        isSwitching = true;
-      };
-      try {
-        for await (const response of openStream(server.transport, attempt.signal)) {
+    const endUpload = (isOpened: boolean, isQuick: boolean) => {
+      endWait();
+      if (uploadMs > 0) this.#uploads.releaseSlot(isOpened, isQuick);
+      uploadMs = 0;
+    };
+    try {
+      for await (const { server, attempt, triedServers } of this.#iterateAttempts(streamProbeDelayMs, signal)) {
+        let isOpened = false;
+        let hasTimedOut = false;
+        const expireAttempt = () => {
+          hasTimedOut = !isOpened;
+          attempt.abort(new Error(`the stream was silent for ${Math.round(timeoutMs)} ms`));
+          if (triedServers.size === this.#servers.size) timeoutMs = Math.min(timeoutMs * timeoutGrowthFactor, maxStreamTimeoutMs);
+        };
+        let timer = setTimeout(expireAttempt, timeoutMs + uploadMs);
+        const openTime = performance.now();
+        let isSwitching = false;
+        const switchServer = () => {
+          isSwitching = true;
+        };
+        try {
+          for await (const response of openStream(server.transport, attempt.signal)) {
+            clearTimeout(timer);
+            recordAnswer(server);
+            isOpened = true;
+            endUpload(true, performance.now() - openTime < this.#attemptTimeoutMs / 4);
+            if (isProgress(response) || performance.now() - openTime > this.#retryTimeoutMs) stalledMs = 0;
+            yield { response, switchServer };
+            timeoutMs = this.#attemptTimeoutMs;
+            waitStart = performance.now();
+            if (isSwitching) break;
+            if (performance.now() - openTime > this.#retryTimeoutMs) triedServers.clear();
+            triedServers.add(server);
+            timer = setTimeout(expireAttempt, timeoutMs);
+          }
+          if (!isSwitching) throw new Error("the stream ended");
+        } catch (error) {
+          signal?.throwIfAborted();
+          const { failure } = convertError(error, server.url);
+          endUpload(false, false);
+          if (!(failure.retryable || failure instanceof ProxyRefusal) || stalledMs >= this.#retryTimeoutMs) throw failure;
+          onRetry?.(failure);
+          if (hasTimedOut && requestBytes / minUploadBytesPerMs > maxBoundedUploadMs) {
+            const queuedMs = await this.#uploads.acquireSlot(this.#retryTimeoutMs - stalledMs, signal);
+            if (queuedMs === undefined) throw failure;
+            [stalledMs, waitStart, uploadMs] = [stalledMs + queuedMs, performance.now(), requestBytes / minUploadBytesPerMs];
+          }
+        } finally {
           clearTimeout(timer);
-          recordAnswer(server);
-          endWait();
-          if (isProgress(response) || performance.now() - openTime > this.#retryTimeoutMs) stalledMs = 0;
-          yield { response, switchServer };
-          timeoutMs = this.#attemptTimeoutMs;
-          waitStart = performance.now();
-          if (isSwitching) break;
-          if (performance.now() - openTime > this.#retryTimeoutMs) triedServers.clear();
-          triedServers.add(server);
-          timer = setTimeout(expireAttempt, timeoutMs);
         }
-        if (!isSwitching) throw new Error("the stream ended");
-      } catch (error) {
-        signal?.throwIfAborted();
-        const { failure } = convertError(error, server.url);
-        endWait();
-        if (!(failure.retryable || failure instanceof ProxyRefusal) || stalledMs >= this.#retryTimeoutMs) throw failure;
-        onRetry?.(failure);
-      } finally {
-        clearTimeout(timer);
       }
+    } finally {
+      endUpload(false, false);
     }
   }
 }

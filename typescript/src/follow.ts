@@ -9,6 +9,8 @@ import { BookOutage } from "./outage.js";
 import { getUnixTime } from "./policy.js";
 
 const maxWalletsPerStream = 10_000;
+/** An address in hex, and its cursor. */
+const requestBytesPerWallet = 45;
 /** How long a follower stays with a replica whose verdicts are unconfirmed. */
 const unconfirmedStreamLifetimeMs = 5000;
 /** The cursor of no verdict. A stream that resumes from it reports each of the wallet's events, and from 0 only the latest. */
@@ -63,7 +65,12 @@ export async function followVerdicts(
       outdatedStreams.add(stream);
       options.onRetry?.(failure);
     };
-    const responses = servers.followStream(openStream, { signal: stream.signal, onRetry }, isProgress);
+    const responses = servers.followStream(
+      openStream,
+      { signal: stream.signal, onRetry },
+      isProgress,
+      batch.length * requestBytesPerWallet,
+    );
     for await (const { changes, pendingCount, cleanVerdictsCurrent } of avoidUnconfirmed(responses, servers.serverCount)) {
       for (const received of changes) {
         const change = (await outage?.filterChange(stream, withheld, received)) ?? received;

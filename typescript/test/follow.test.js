@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
-import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { setTimeout as sleep, setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { create, toBinary } from "@bufbuild/protobuf";
@@ -119,3 +119,32 @@ test("an aborted follower closes its stream, also after a garbage collection", {
   await followWallets({ replicaUrls: [`http://127.0.0.1:${server.address().port}`] }, { signal: following.signal, onCurrent });
   await Promise.all(closedStreams);
 });
+
+/** Follows 4 streams whose first responses are delayed as if each request needed uploadMs on a link that all share. */
+async function followOverUplink(uploadMs, retryTimeoutMs) {
+  const stepMs = 20;
+  let uploadCount = 0;
+  const fetch = async (_, { signal }) => {
+    uploadCount++;
+    for (let remainingMs = uploadMs; remainingMs > 0 && !signal.aborted; remainingMs -= stepMs / uploadCount) await sleep(stepMs);
+    uploadCount--;
+    const emptyMessage = new Uint8Array(5);
+    const pull = async (controller) => {
+      signal.throwIfAborted();
+      controller.enqueue(emptyMessage);
+      await sleep(stepMs);
+    };
+    signal.throwIfAborted();
+    return new Response(new ReadableStream({ pull }), { headers: { "Content-Type": "application/connect+proto" } });
+  };
+  const client = new Client({ replicaUrls: ["http://a.invalid"], attemptTimeoutMs: 200, retryTimeoutMs, fetch });
+  const book = Array.from({ length: 40_000 }, (_, index) => `0x${index.toString(16).padStart(40, "0")}`);
+  const following = new AbortController();
+  const options = { signal: following.signal, onChange() {}, onCurrent: () => following.abort() };
+  await client.followVerdicts(book, { nowTimestamp: 0n }, options);
+}
+
+test("a follower starts on an uplink that cannot carry its requests in one timeout", () => followOverUplink(1000, 5000));
+
+test("queued streams fail if none gets a response", () =>
+  assert.rejects(followOverUplink(Infinity, 1000), { reason: Reason.UNAVAILABLE }));

@@ -46,11 +46,16 @@ func PrefersHeartbeats(ctx context.Context) bool { return ctx.Value(heartbeatsKe
 func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	extend := func(byteCount int64) { timer.Reset(timeout + time.Duration(byteCount)*time.Second/minBytesPerSecond) }
+	extend := func(byteCount int64) { timer.Reset(timeout + GetMaxDuration(byteCount)) }
 	return context.WithValue(ctx, extenderKey{}, extend), func() {
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// GetMaxDuration returns how long a client waits for the upload of byteCount bytes.
+func GetMaxDuration(byteCount int64) time.Duration {
+	return time.Duration(byteCount) * time.Second / minBytesPerSecond
 }
 
 // ShareProgress returns a context without a timeout, for one request that is sent on behalf of attempts. ExtendTimeout

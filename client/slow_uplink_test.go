@@ -1,0 +1,83 @@
+package client_test
+
+import (
+	"context"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const uplinkStreamCount = 8
+
+// uplinkReplica delays each stream's first response as if its request had needed uploadTime on a link that all requests share.
+type uplinkReplica struct {
+	bcrv1connect.UnimplementedRegistryServiceHandler
+	uploadTime  time.Duration
+	uploadCount atomic.Int64
+}
+
+func (r *uplinkReplica) StreamVerdicts(ctx context.Context, request *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
+	const step = 20 * time.Millisecond
+	r.uploadCount.Add(1)
+	for remaining := r.uploadTime; remaining > 0 && wait.Sleep(ctx, step) == nil; {
+		remaining -= step / time.Duration(r.uploadCount.Load())
+	}
+	r.uploadCount.Add(-1)
+	err := stream.Send(&bcrv1.StreamVerdictsResponse{Changes: []*bcrv1.VerdictChange{{Wallets: request.GetWallets()[:1], Cursor: 1}}})
+	for err == nil && wait.Sleep(ctx, step) == nil {
+		err = stream.Send(new(bcrv1.StreamVerdictsResponse))
+	}
+	return err
+}
+
+// followOverUplink returns nil once every stream has had a response.
+func followOverUplink(t *testing.T, uploadTime, retryTimeout time.Duration) error {
+	_, handler := bcrv1connect.NewRegistryServiceHandler(&uplinkReplica{uploadTime: uploadTime})
+	registry := newClient(t, client.Config{ReplicaURLs: []string{startServer(t, handler)}, AttemptTimeout: 500 * time.Millisecond, RetryTimeout: retryTimeout})
+	request := new(bcrv1.StreamVerdictsRequest)
+	for index := range int64(uplinkStreamCount * 10_000) {
+		request.Wallets = append(request.Wallets, common.BigToAddress(big.NewInt(index)).Hex())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var mutex sync.Mutex
+	firstWallets := make(map[string]bool)
+	err := registry.FollowVerdicts(ctx, request, func(response *bcrv1.StreamVerdictsResponse) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, change := range response.GetChanges() {
+			if firstWallets[change.GetWallets()[0]] = true; len(firstWallets) == uplinkStreamCount {
+				cancel()
+			}
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func TestFollowerStartsOnAnUplinkThatCannotCarryItsRequestsInOneTimeout(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, followOverUplink(t, 600*time.Millisecond, 15*time.Second))
+}
+
+func TestQueuedStreamsFailIfNoneGetsAResponse(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(followOverUplink(t, time.Hour, 5*time.Second)))
+	require.Less(t, time.Since(startTime), 25*time.Second, "the streams have used their retry timeouts one after another")
+}
