@@ -2,8 +2,11 @@
 //
 // Each tick is also a health probe. A replica that applies a tick, and has accepted refutations since the previous
 // one, reports so over the connection that carries its refutations. The time between two ticks is credited, by a
-// later tick, once a majority has reported on both within MaxReportDelay. Credit thus proves that the whole path of
+// later tick, once a majority has reported on both by their deadlines. Credit thus proves that the whole path of
 // a refutation worked: forwarding, replication, fsync and apply.
+//
+// A tick's deadline is MaxReportDelay after its proposal, plus the extension that a steadily slow path needs. Such a path
+// loses no refutation, because the report that credits a time follows the refutations that arrived until then.
 package clock
 
 import (
@@ -16,8 +19,8 @@ import (
 const (
 	// TickInterval is the usual time between ticks.
 	TickInterval = 100 * time.Millisecond
-	// MaxReportDelay bounds the time from proposing a tick to a report that counts, and the time between two ticks.
-	// Anything slower is an outage, of which no part is credited.
+	// MaxReportDelay bounds the time between two ticks and, with latencyEstimator.getExtension, the time from proposing
+	// a tick to a report that counts. Anything slower is an outage, of which no part is credited.
 	MaxReportDelay = 400 * time.Millisecond
 )
 
@@ -25,7 +28,9 @@ const (
 type interval struct {
 	sequence   uint64 // of the tick at the end
 	start, end time.Duration
-	reporters  []uint64
+	// deadline is the last time at which a report counts. It is never before that of an earlier interval.
+	deadline  time.Duration
+	reporters []uint64
 	// isConfirmed is set once a majority has reported on the tick.
 	isConfirmed bool
 	// isCreditable is cleared once the interval is credited or is known to overlap an outage.
@@ -35,7 +40,9 @@ type interval struct {
 // Meter measures the creditable time of one term of leadership. Its zero value is ready for use.
 type Meter struct {
 	intervals []interval // oldest first; the first serves only as the predecessor of the second
-	credit    time.Duration
+	latency   latencyEstimator
+	// credit is negative until later intervals have paid for a fall of the latency.
+	credit time.Duration
 	// isHealthy is false at first and after an outage, until a majority reports in time.
 	isHealthy    bool
 	healthySince time.Duration
@@ -45,32 +52,38 @@ type Meter struct {
 func (m *Meter) CreateTick(now time.Duration) (sequence uint64, tick statemachine.Tick) {
 	m.expireIntervals(now)
 	now = now.Truncate(time.Millisecond)
-	next := interval{sequence: 1, start: now, end: now}
+	next := interval{sequence: 1, start: now, end: now, deadline: now + MaxReportDelay + m.latency.getExtension()}
 	if len(m.intervals) > 0 {
 		previous := m.intervals[len(m.intervals)-1]
-		next.sequence, next.start = previous.sequence+1, previous.end
+		next.sequence, next.start, next.deadline = previous.sequence+1, previous.end, max(next.deadline, previous.deadline)
 		next.isCreditable = m.isHealthy && previous.end >= m.healthySince && now-previous.end <= MaxReportDelay
 	}
 	m.intervals = append(m.intervals, next)
+	m.latency.addTick(next.sequence, now)
 
 	// A window that this tick starts must count neither the past time that is still to be credited, nor the time
 	// until a majority has applied the seal.
-	startDelay := MaxReportDelay
+	startDelay := next.deadline - now
 	for _, pending := range m.intervals {
 		if pending.isCreditable {
 			startDelay += pending.end - pending.start
 		}
 	}
-	tick = statemachine.Tick{CreditMs: uint64(m.credit.Milliseconds()), StartDelayMs: uint64(startDelay.Milliseconds())}
-	m.credit = 0
+	tick = statemachine.Tick{CreditMs: uint64(max(m.credit, 0).Milliseconds()), StartDelayMs: uint64(startDelay.Milliseconds())}
+	m.credit = min(m.credit, 0)
 	return next.sequence, tick
 }
 
 // AddReport records that replicaID applied the tick with the given sequence number and accepts refutations.
 func (m *Meter) AddReport(now time.Duration, sequence, replicaID uint64, voters []uint64) {
 	m.expireIntervals(now)
+	// The clock lags by the latency. It forfeits a fall of that, or it would catch up faster than real time.
+	previousExtension := m.latency.getExtension()
+	m.latency.addReport(now, sequence, replicaID, voters)
+	m.credit -= max(previousExtension-m.latency.getExtension(), 0)
+
 	index := slices.IndexFunc(m.intervals, func(candidate interval) bool { return candidate.sequence == sequence })
-	if index < 0 || now-m.intervals[index].end > MaxReportDelay {
+	if index < 0 || now > m.intervals[index].deadline {
 		return
 	}
 	current := &m.intervals[index]
@@ -90,7 +103,7 @@ func (m *Meter) AddReport(now time.Duration, sequence, replicaID uint64, voters 
 // expireIntervals drops the intervals whose reports are overdue. If one of them is unconfirmed, the pending ones
 // lose their credit too: they began during the outage, even if it ends before their own reports are due.
 func (m *Meter) expireIntervals(now time.Duration) {
-	for len(m.intervals) > 1 && now-m.intervals[1].end > MaxReportDelay {
+	for len(m.intervals) > 1 && now > m.intervals[1].deadline {
 		m.intervals = m.intervals[1:]
 		m.intervals[0].isCreditable = false
 		if !m.intervals[0].isConfirmed {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // testLeader proposes ticks to the voters 1, 2 and 3.
@@ -12,6 +14,8 @@ type testLeader struct {
 	meter    Meter
 	now      time.Duration
 	creditMs uint64
+	// reportedCount is the last sequence on which runWithLatency has reported.
+	reportedCount uint64
 }
 
 // createTick advances the time by one interval, proposes a tick, and lets reporters answer immediately.
@@ -87,4 +91,55 @@ func TestStartDelayCoversTimeThatIsStillToBeCredited(t *testing.T) {
 	leader.createTick()
 	_, tick := leader.meter.CreateTick(leader.now + TickInterval)
 	require.Equal(t, MaxReportDelay+2*TickInterval, time.Duration(tick.StartDelayMs)*time.Millisecond)
+}
+
+// runWithLatency proposes ticks for duration. A majority reports each one after getLatency, and in order. It returns the last tick.
+func (l *testLeader) runWithLatency(duration time.Duration, getLatency func(proposedAt time.Duration) time.Duration) (tick statemachine.Tick) {
+	for endTime := l.now + duration; l.now < endTime; {
+		l.now += TickInterval
+		var sequence uint64
+		sequence, tick = l.meter.CreateTick(l.now)
+		l.creditMs += tick.CreditMs
+		for l.reportedCount < sequence {
+			if proposedAt := time.Duration(l.reportedCount+1) * TickInterval; proposedAt+getLatency(proposedAt) > l.now {
+				break
+			}
+			l.reportedCount++
+			l.addReports(l.reportedCount, 1, 2)
+		}
+	}
+	return tick
+}
+
+func newConstantLatency(latency time.Duration) func(time.Duration) time.Duration {
+	return func(time.Duration) time.Duration { return latency }
+}
+
+func TestSteadyLatencyIsCreditedUpToItsLimitAndDelaysWindows(t *testing.T) {
+	for latency, expectedMs := range map[time.Duration]uint64{time.Second: 10_000, MaxSteadyLatency: 10_000, MaxSteadyLatency + TickInterval: 0} {
+		var leader testLeader
+		leader.runWithLatency(20*time.Second, newConstantLatency(latency))
+		leader.creditMs = 0
+		tick := leader.runWithLatency(10*time.Second, newConstantLatency(latency))
+		require.Equal(t, expectedMs, leader.creditMs, latency)
+		if expectedMs > 0 {
+			require.Greater(t, time.Duration(tick.StartDelayMs)*time.Millisecond, 2*latency, "the pending credit, and the time until the tick is applied")
+		}
+	}
+}
+
+func TestRepeatedOutagesDoNotCountAsSteadyLatency(t *testing.T) {
+	for _, outage := range []time.Duration{600 * time.Millisecond, 2 * time.Second, MaxSteadyLatency, 4 * time.Second} {
+		var leader testLeader
+		leader.runWithLatency(time.Minute, func(proposedAt time.Duration) time.Duration { return (outage - proposedAt%outage) % outage })
+		require.Zero(t, leader.creditMs, outage)
+	}
+}
+
+func TestClockDoesNotCatchUpWhenLatencyFalls(t *testing.T) {
+	var leader testLeader
+	leader.runWithLatency(20*time.Second, newConstantLatency(2*time.Second))
+	leader.creditMs = 0
+	leader.runWithLatency(10*time.Second, newConstantLatency(0))
+	require.InDelta(t, 10_000, leader.creditMs, float64(TickInterval.Milliseconds()))
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// slowRoundTrip is half of the round trip at which the challenge clock stops: a tick's report takes two.
+	// slowRoundTrip is half of the round trip at which a tick's report, which takes two, exceeds clock.MaxReportDelay.
 	slowRoundTrip = clock.MaxReportDelay / 4
 	// A leader measures for offerInterval before its first offer, and for that much longer before each further one.
 	offerInterval    = 350 * time.Millisecond

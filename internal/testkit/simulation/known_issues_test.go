@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,27 +32,6 @@ func TestKnownIssueAddedMemberRemovedUnderEarlierRulesIsHeard(t *testing.T) {
 		}
 		require.Equal(t, !isRemovedAgain, c.isHeardWithoutQuorum(added, c.hosts[0]))
 	}
-}
-
-// measureClockRate returns the challenge clock's advance during 10 s, as a fraction of that time.
-func (c *cluster) measureClockRate() float64 {
-	const duration = 10 * time.Second
-	c.runFor(duration) // An election after a fault ends before the measurement.
-	startClock := c.getClock()
-	c.runFor(duration)
-	return float64(c.getClock()-startClock) / float64(duration)
-}
-
-// Expected to fail: the challenge clock runs while a majority can commit.
-func TestKnownIssueNetworkDelayStopsChallengeClock(t *testing.T) {
-	c := startCluster(t, 5)
-	require.Greater(t, c.measureClockRate(), 0.95)
-	for _, delayed := range c.hosts {
-		delayed.sendDelay = 200 * time.Millisecond
-	}
-	require.Less(t, c.measureClockRate(), 0.05)
-	leader, _ := c.getRoles()
-	c.requireWrite(leader)
 }
 
 // Expected to fail: client traffic on the links between replicas does not slow the challenge clock.
