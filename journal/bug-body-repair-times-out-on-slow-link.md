@@ -12,4 +12,6 @@
 
 **Cost:** A body that only a hung peer holds delays each pass of the scrub by up to 320 s. A read still ends at its caller's deadline.
 
-**Failed attempts:** None.
+**Failed attempts:** That fix was incomplete, as a model noticed. A read with a deadline below the transfer time ended each fetch itself, so it succeeded only
+once the scrub had reached a corrupt body. Such a read now queues the body, and one background task fetches it. The queue holds 256.
+Test: `TestRepeatedReadSucceedsWithADeadlineShorterThanTheTransfer`.

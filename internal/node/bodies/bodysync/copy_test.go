@@ -3,6 +3,7 @@ package bodysync
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,6 +92,21 @@ func TestRepeatedReadSucceedsOnALinkSlowerThanTheFetchTimeout(t *testing.T) {
 		_, err := cluster.replicas[1].GetBody(t.Context(), cluster.state.listSealed()[0])
 		return err == nil
 	}, 30*time.Second, time.Millisecond)
+}
+
+func TestRepeatedReadSucceedsWithADeadlineShorterThanTheTransfer(t *testing.T) {
+	cluster := newSlowLinkCluster(t)
+	reader := cluster.replicas[1]
+	require.True(t, reader.copyLock.TryAcquire(1)) // As for a corrupt body, no copy of missing bodies fetches it.
+	var running sync.WaitGroup
+	running.Go(func() { reader.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), reader.config.FetchTimeout/2)
+		defer cancel()
+		_, err := reader.GetBody(ctx, cluster.state.listSealed()[0])
+		return err == nil
+	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestScrubRepairsOnALinkSlowerThanTheFetchTimeout(t *testing.T) {

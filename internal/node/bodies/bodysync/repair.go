@@ -22,6 +22,7 @@ const (
 	// maxRepairTimeoutDoublings is below maxTimeoutDoublings, whose fetches share the link with each other.
 	maxRepairTimeoutDoublings = 5
 	maxTimedOutRepairs        = 1 << 14
+	maxQueuedRepairs          = 256
 	// repairWriteTimeout bounds how long a stalled local disk delays a read that a peer has answered.
 	repairWriteTimeout = 250 * time.Millisecond
 	// The scrub shares the disk with the Raft log, so a body counts as one read for each scrubReadBytes or part of it.
@@ -39,13 +40,31 @@ var (
 )
 
 // GetBody returns the compressed members of a sealed claim. If the local body is missing or corrupt, it fetches
-// and stores a peer's. It fails with apierror.Unavailable if no peer supplies one.
+// and stores a peer's. It fails with apierror.Unavailable if no peer supplies one. If ctx ends first, Run repeats
+// the fetch, so that a caller whose deadline is shorter than the transfer succeeds with a later call.
 func (s *Syncer) GetBody(ctx context.Context, reference Reference) ([]byte, error) {
 	body, err := s.getOrRepairBody(ctx, reference)
-	if err != nil {
-		return nil, apierror.New(apierror.Unavailable, "%v", err)
+	if err == nil {
+		return body, nil
 	}
-	return body, nil
+	if ctx.Err() != nil {
+		select {
+		case s.queuedRepairs <- reference:
+		default: // The caller's next attempt queues it.
+		}
+	}
+	return nil, apierror.New(apierror.Unavailable, "%v", err)
+}
+
+// repairQueuedBodies empties queuedRepairs. A body that is queued repeatedly is fetched until it is stored, and then only read.
+func (s *Syncer) repairQueuedBodies(ctx context.Context) (lastFailure error) {
+	for range len(s.queuedRepairs) {
+		if reference := <-s.queuedRepairs; ctx.Err() == nil && s.config.CheckDiskSpace() == nil {
+			_, err := s.getOrRepairBody(ctx, reference)
+			lastFailure = cmp.Or(err, lastFailure)
+		}
+	}
+	return lastFailure
 }
 
 func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]byte, error) {
