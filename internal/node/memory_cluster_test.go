@@ -41,6 +41,8 @@ type memoryCluster struct {
 	// stopReplica[i] shuts down the replica at urls[i], and startReplica[i] starts it again.
 	stopReplica, startReplica []func()
 	httpClient                *http.Client
+	// fileSystems[i] is the disk of the replica at urls[i].
+	fileSystems []vfs.FS
 }
 
 // runOnInjectedTime runs test in a synctest bubble. That needs a process of its own, because libraries keep channels and
@@ -82,6 +84,7 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 	for index, replica := range replicas {
 		config := config
 		config.DataDirectory, config.FS = c.Layout.ReplicaDirectory(replica.ID), vfs.NewMem()
+		c.fileSystems = append(c.fileSystems, config.FS)
 		c.startReplica = append(c.startReplica, func() {
 			c.stopReplica[index] = load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, node.Run(ctx, config)) })
 			t.Cleanup(c.stopReplica[index])
