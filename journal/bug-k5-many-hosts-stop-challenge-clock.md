@@ -1,17 +1,26 @@
-# Many hosts can stop the challenge clock (open)
+# Many hosts can stop the challenge clock (fixed for stalled requests and idle connections)
 
 [one-admission-layer.md](one-admission-layer.md) described it. An independent tester, which was a model, showed it on running processes. Reproduction:
 `k5-many-hosts-stop-challenge-clock`.
 
-**Symptom.** 280 addresses each kept 7 `Refute` requests without a body open on every replica, and the clock ran at 0%. With 40 addresses it ran at
-98%. Nothing becomes final meanwhile, but no result changes.
+**Symptom.** 280 addresses each kept 7 `Refute` requests without a body open on every replica, and the clock ran at 0%. Nothing became final meanwhile, but no result changed.
 
-**Cause.** A request within the guaranteed 1/256 of its host is not revoked in favor of another host, so 256 hosts fill the budget. The replica then
-refuses refuters, and the clock must not count that time.
+**Cause.** A request was charged for the body that it announced, and nothing within the guaranteed 1/256 of its host was ever revoked. So 256 hosts filled the budget
+without sending a body, and could fill the listener with idle connections too. The replica then refused refuters, and the clock must not count that time.
 
-**Fix.** Not attempted. Anyone may refute, and an address is all that a replica knows of an anonymous refuter. Smaller shares would only raise the
-number of hosts.
+**Fix.** A refutation is charged as its body arrives. In a full pool, a host within its share revokes the request, connection or HTTP/2 stream of any host that has waited
+longest for its client, if that is 1 s or more. If there is none, the refusal still stops the clock. So does a refusal in the middle of a body, which did not count before.
+The reproduction now gives 98%.
 
-**Test.** `TestKnownIssueManyHostsExhaustRefutationCapacity`, which is expected to fail. It shows the refusal, and the signal that stops the clock, on
-one admission gate. A flood of handshakes from a designated watcher's address also delays that watcher's connections; that case has neither a
-reproduction nor a test.
+**Tests.** `TestAnnouncedBodiesOfManyHostsTakeNoRefutationCapacity`, `TestRefuterRevokesStalledRequestsOfHostsWithinTheirShare`,
+`TestNewHostRevokesOnlyConnectionsThatWaitForTheirClient`, `TestRefusalOfAnArrivingBodyWithinTheGuaranteedShareIsShed`.
+
+**Cost.** While a pool is full, an honest client that is silent for 1 s can lose its connection or its unfinished request, and must resend. Each request takes the lock of the listener's pool four more times.
+Speed: not measured.
+
+## Still open
+
+| Case | Why | Test, expected to fail |
+|---|---|---|
+| Hosts within their shares fill a pool with complete refutations, or the listener with open streams | A replica cannot tell those from an honest host's. To revoke them while the clock runs would take the guaranteed share from a refuter, and so weaken P2. Smaller shares would only raise the number of hosts. | `TestKnownIssueManyHostsExhaustRefutationCapacity`, for the refutations |
+| A flood of handshakes from a designated watcher's address delays its new connections | The credential arrives after the handshake. In the ClientHello it would be a bearer token in plaintext. Go's TLS server reads a session ticket only after the key exchange, which is the cost to limit. Nothing was built. Open connections are not affected, and claims wait for the watchers. | `TestKnownIssueHandshakeFloodDelaysWatcherOnSameHost` |

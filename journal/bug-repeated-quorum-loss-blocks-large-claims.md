@@ -14,6 +14,11 @@ within seconds of a fault's end. Each failure is also charged to the first quota
 **Reproductions:** `repeated-quorum-loss-blocks-large-claims`. One of two runs passed. In the other, 2 of 64 senders ended on the admission limit,
 as one does with bd576dd. No sender ended on the quota, and a new large claim was accepted within 8 s of the fault in both.
 
+The second symptom had another cause. A host's large claims that wait for a quorum fill its part of the memory budget. A last attempt waited for its host's link, but was refused at
+once for memory. It now waits for that too, within the same 30 s, and keeps its turn on the link meanwhile. Test: `TestUploadWithHeartbeatsWaitsForTheMemoryOfEarlierClaims`.
+
+`TestNoBodyIsWrittenWhileAMajorityIsUnresponsive` covers the refusal that precedes a body's write, and so charges no quota.
+
 **Cost:** In a lasting fault, a host's burst of unsealed bodies is larger by 8 MiB and one body. Speed: not measured.
 
 **Rejected:** More exemptions. A longer fault uses up any fixed number.

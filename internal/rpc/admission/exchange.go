@@ -125,11 +125,14 @@ func (e *exchange) checkLength(byteCount int64) error {
 	return nil
 }
 
-// receiveBody charges the request by its Content-Length, and only then reads its body. A body of unknown length is
-// charged as it arrives.
+// receiveBody charges the request by its Content-Length, and only then reads its body. A body of unknown length, or of a
+// class with chargesOnArrival, is charged as it arrives.
 func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 	// The spare byte lets the last read report io.EOF without a larger buffer.
 	bufferBytes := roundBufferSize(int(request.ContentLength) + 1)
+	if e.class.chargesOnArrival {
+		bufferBytes = minBufferBytes
+	}
 	// HTTP/2 buffers a body that its client sends without "100 Continue", so such a request is charged while it waits.
 	isChargedEarly := request.ProtoMajor == 2
 	if isChargedEarly && !e.memory.acquireAmount(e.class.overheadBytes+bufferBytes) {
@@ -143,19 +146,18 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 		e.releaseSlots()
 		e.skipsSlotQueue = true
 	}
-	releaseUpload, err := e.waitToUpload(request)
+	releaseUpload, err := e.waitToUpload(request, func() bool {
+		return isChargedEarly || e.memory.acquireAmount(e.class.overheadBytes+bufferBytes)
+	})
 	if err != nil {
 		return nil, err
 	}
 	defer releaseUpload()
-	if !isChargedEarly && !e.memory.acquireAmount(e.class.overheadBytes+bufferBytes) {
-		return nil, errFull
-	}
 	if e.class.isBidirectional {
 		return nil, nil
 	}
 	e.buffer = getBuffer(bufferBytes)
-	body, err := e.readBody(request.Body)
+	body, err := e.readBody(request.Context(), request.Body)
 	if !e.memory.setAbort(nil, false) {
 		// If the abort followed the last read, net/http has canceled the context of every later request on the connection.
 		if request.ProtoMajor == 1 {
@@ -166,10 +168,12 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 	return body, err
 }
 
-func (e *exchange) readBody(body io.Reader) ([]byte, error) {
+func (e *exchange) readBody(ctx context.Context, body io.Reader) ([]byte, error) {
+	defer setAwaitingBody(ctx, nil)
 	for length, nextProgress := 0, 0; ; {
 		if length >= nextProgress {
 			e.memory.setAbort(e.abortRead, true)
+			setAwaitingBody(ctx, e.abortRead)
 			nextProgress = length + progressBytes
 		}
 		if length == len(*e.buffer) {

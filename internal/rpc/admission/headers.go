@@ -102,6 +102,7 @@ func (c *headerConnection) setState(state http.ConnState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isReadingHeaders = state == http.StateNew || state == http.StateIdle
+	c.carrier.setWaiting(c.isReadingHeaders)
 	if state == http.StateActive {
 		return
 	}

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/upload"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	// Up to maxBacklogBytes of uploads that accept heartbeats wait for upload.MaxQueueTime.
 	maxBacklogBytes   = 8 * maxTransitBytes
 	heartbeatInterval = 200 * time.Millisecond
+	// memoryPollInterval is how often such an upload asks for memory, once it has its turn on the link.
+	memoryPollInterval = 10 * time.Millisecond
 )
 
 var errLinkBusy = apierror.New(apierror.Overloaded,
@@ -44,10 +48,14 @@ func awaitsContinue(request *http.Request) bool {
 	return request.ContentLength > largeBytes && request.Header.Get("Expect") != ""
 }
 
-// waitToUpload holds back "100 Continue" until the body fits the principal's link. Unless it fails, the caller must call release.
-func (e *exchange) waitToUpload(request *http.Request) (release func(), err error) {
+// waitToUpload holds back "100 Continue" until the body fits the principal's link, and acquireMemory has succeeded. Only an
+// upload that accepts heartbeats waits for the latter. Unless waitToUpload fails, the caller must call release.
+func (e *exchange) waitToUpload(request *http.Request, acquireMemory func() bool) (release func(), err error) {
 	byteCount := request.ContentLength
 	if !awaitsContinue(request) {
+		if !acquireMemory() {
+			return nil, errFull
+		}
 		return func() {}, nil
 	}
 	shared, timeout := e.memory.getLink(), queueTimeout
@@ -62,12 +70,12 @@ func (e *exchange) waitToUpload(request *http.Request) (release func(), err erro
 	defer cancel(nil)
 	defer time.AfterFunc(timeout, func() { cancel(errLinkBusy) }).Stop()
 	acquired := make(chan error)
-	go func() { acquired <- shared.uploads.Acquire(ctx, byteCount) }()
+	go func() { acquired <- shared.acquireUpload(ctx, byteCount, acquireMemory, sendsHeartbeats) }()
 	for heartbeats := time.Tick(heartbeatInterval); ; {
 		select {
 		case err := <-acquired:
 			if err != nil {
-				return nil, context.Cause(ctx)
+				return nil, err
 			}
 			return func() { shared.uploads.Release(byteCount) }, nil
 		case <-heartbeats:
@@ -80,6 +88,24 @@ func (e *exchange) waitToUpload(request *http.Request) (release func(), err erro
 			}
 		}
 	}
+}
+
+// acquireUpload takes byteCount of l.uploads, and then calls acquireMemory. With waitsForMemory it repeats that call, and
+// keeps its part of the link meanwhile, so that the principal's newer uploads queue behind it.
+func (l *link) acquireUpload(ctx context.Context, byteCount int64, acquireMemory func() bool, waitsForMemory bool) error {
+	if l.uploads.Acquire(ctx, byteCount) != nil {
+		return context.Cause(ctx)
+	}
+	for !acquireMemory() {
+		if !waitsForMemory || wait.Sleep(ctx, memoryPollInterval) != nil {
+			l.uploads.Release(byteCount)
+			if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, errLinkBusy) {
+				return cause
+			}
+			return errFull
+		}
+	}
+	return nil
 }
 
 // waitToDownload waits until a response of byteCount bytes fits the principal's link.

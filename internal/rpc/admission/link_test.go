@@ -117,6 +117,22 @@ func TestWaitWithHeartbeatsEndsAtItsTimeoutOrWithARefusal(t *testing.T) {
 	})
 }
 
+func TestUploadWithHeartbeatsWaitsForTheMemoryOfEarlierClaims(t *testing.T) {
+	const uploadCount, sealTime = 32, 5 * time.Second
+	for preference, isRefused := range map[string]bool{upload.HeartbeatPreference: false, "": true} {
+		synctest.Test(t, func(t *testing.T) {
+			uploads := &slowUploads{preference: preference}
+			gate := NewGate(Config{CountRefusal: func(string, string, error) { uploads.refusedCount.Add(1) }})
+			uploads.handler = gate.WrapProcedure(claimProcedure, false, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(sealTime) }))
+			uploads.startUploads("host", uploadCount)
+			require.Less(t, uploads.startedCount.Load(), int64(uploadCount))
+			uploads.Wait()
+			require.Equal(t, isRefused, uploads.refusedCount.Load() > 0)
+			require.Empty(t, gate.classes[claims].memory.public.holders)
+		})
+	}
+}
+
 func TestLargeResponseWaitsForTheEarlierOnesToItsHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(Config{})

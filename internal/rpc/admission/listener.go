@@ -38,6 +38,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		accepted := &connection{Conn: socket, connections: l.connections, headerMemory: l.headerMemory, slot: slot}
 		if slot.acquireAmount(1) || slot.replaceOldest() {
 			slot.setAbort(accepted.sendReset, false)
+			slot.setWaiting(true)
 			return accepted, nil
 		}
 		accepted.sendReset()
@@ -94,13 +95,35 @@ func (c *connection) assignTo(account principal) {
 	slot.close()
 }
 
+// setWaiting reports whether the connection waits for a request, or for the body of one on HTTP/1.1.
+func (c *connection) setWaiting(isWaiting bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.slot.setWaiting(isWaiting)
+}
+
 func (c *connection) getPrincipal() principal {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.slot.holder.principal
 }
 
-type connectionKey struct{}
+type (
+	connectionKey struct{}
+	// streamSlotKey holds the *lease that counts an HTTP/2 stream as a connection.
+	streamSlotKey struct{}
+)
+
+// setAwaitingBody makes the connection or HTTP/2 stream of the request with ctx count as stalled from now on, so that a full
+// listener can revoke it. abortRead ends the read of the body. If it is nil, the wait has ended.
+func setAwaitingBody(ctx context.Context, abortRead func()) {
+	if slot, ok := ctx.Value(streamSlotKey{}).(*lease); ok {
+		slot.setAbort(abortRead, false)
+		slot.setWaiting(abortRead != nil)
+	} else if carrier, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		carrier.setWaiting(abortRead != nil)
+	}
+}
 
 // ConfigureServer connects the requests of server to admitted, which must come from NewListener, and returns the listener
 // to serve. server must accept unencrypted HTTP/2, as which it sees HTTP/2 over TLS too.
@@ -135,7 +158,7 @@ func limitStreams(next http.Handler) http.Handler {
 				panic(http.ErrAbortHandler)
 			}
 		}
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), streamSlotKey{}, slot)))
 		// These calls fail only if the client has gone or stalled. net/http would buffer an open body during the flush.
 		controller := http.NewResponseController(writer)
 		_ = request.Body.Close()

@@ -42,13 +42,16 @@ func (r resource) openLease(owner principal) *lease {
 // admitted may exceed the limit, so that a large one does not starve.
 //
 // At its limit, a principal revokes leases that wait for their client: stalled ones, and those of a principal that holds more.
-// Other leases end by themselves, and their principal then gets no new one.
+// Other leases end by themselves, and their principal then gets no new one. A guaranteed share protects only leases whose
+// client makes progress: a principal within its own share also revokes the stalled leases of any other.
 type pool struct {
 	mutex          sync.Mutex
 	capacity, used int
 	holders        map[principal]*holding
 	// borrowers are the holders that exceed their guaranteed share, so there are about shareCount at most.
 	borrowers map[*holding]struct{}
+	// waiting holds a clientWait for each revocable lease that waits for its client, oldest first.
+	waiting list.List
 	// lastShedTime is when a principal within its guaranteed share was last refused.
 	lastShedTime time.Time
 }
@@ -74,6 +77,14 @@ type lease struct {
 	abort      func()
 	waitStart  time.Time
 	stallTimer *time.Timer
+	// waitElement is the lease's element of pool.waiting, or nil.
+	waitElement *list.Element
+}
+
+// clientWait records that the client of lease has made no progress since startTime.
+type clientWait struct {
+	lease     *lease
+	startTime time.Time
 }
 
 func newPool(capacity int) *pool {
@@ -109,11 +120,7 @@ func (l *lease) acquireAmount(amount int) bool {
 	} else if l.holder.used*len(p.holders) < p.capacity*eighths/8 {
 		eighths++
 	}
-	isAdmitted := l.addWithinLimit(amount, eighths)
-	if !isAdmitted && isWithinShare {
-		p.lastShedTime = time.Now()
-	}
-	return isAdmitted
+	return l.addWithinLimit(amount, eighths, isWithinShare)
 }
 
 // extendAmount is acquireAmount for a lease that was admitted, whose work would be wasted by a refusal.
@@ -121,9 +128,9 @@ func (l *lease) extendAmount(amount int) bool {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
 	if !l.pool.exceedsShare(l.holder.used + amount) {
-		return l.addWithinLimit(amount, 8)
+		return l.addWithinLimit(amount, 8, true)
 	}
-	return l.addWithinLimit(amount, 7)
+	return l.addWithinLimit(amount, 7, !l.pool.exceedsShare(l.holder.used))
 }
 
 // chargeAmount adds an amount that is in use already, or subtracts it if it is negative.
@@ -146,10 +153,15 @@ func (l *lease) replaceOldest() bool {
 	return true
 }
 
-func (l *lease) addWithinLimit(amount, eighths int) bool {
+func (l *lease) addWithinLimit(amount, eighths int, isWithinShare bool) bool {
 	// The only lease of a pool is never refused, since a retry would find no more capacity.
 	for l.pool.used >= l.pool.capacity*eighths/8 && (l.amount == 0 || l.pool.used > l.amount) {
 		victim := l.pool.findVictim(l.holder.used + amount)
+		if victim == nil && isWithinShare {
+			if victim = l.pool.findStalledLease(); victim == nil {
+				l.pool.lastShedTime = time.Now()
+			}
+		}
 		if victim == nil {
 			return false
 		}
@@ -171,6 +183,14 @@ func (p *pool) findVictim(minRemaining int) (victim *lease) {
 		}
 	}
 	return victim
+}
+
+// findStalledLease returns the lease of any principal that has waited longest for its client, if that is contendedStallTimeout or more.
+func (p *pool) findStalledLease() *lease {
+	if oldest := p.waiting.Front(); oldest != nil && time.Since(oldest.Value.(clientWait).startTime) >= contendedStallTimeout {
+		return oldest.Value.(clientWait).lease
+	}
+	return nil
 }
 
 func (h *holding) getOldestRevocable() *lease {
@@ -210,11 +230,31 @@ func (l *lease) setAbort(abort func(), isWaiting bool) bool {
 	l.element, l.abort = l.holder.revocable.PushBack(l), abort
 	if isWaiting {
 		l.waitStart, l.stallTimer = time.Now(), time.AfterFunc(stallTimeout, l.revokeIfStalled)
+		l.setWaitingLocked(true)
 	}
 	return true
 }
 
+// setWaiting starts, restarts or ends a revocable lease's wait for its client. Unlike that of setAbort, the wait has no
+// timeout, and only a principal within its guaranteed share ends it.
+func (l *lease) setWaiting(isWaiting bool) {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	l.setWaitingLocked(isWaiting)
+}
+
+func (l *lease) setWaitingLocked(isWaiting bool) {
+	if l.waitElement != nil {
+		l.pool.waiting.Remove(l.waitElement)
+		l.waitElement = nil
+	}
+	if isWaiting && l.abort != nil {
+		l.waitElement = l.pool.waiting.PushBack(clientWait{l, time.Now()})
+	}
+}
+
 func (l *lease) clearAbort() {
+	l.setWaitingLocked(false)
 	if l.element != nil {
 		l.holder.revocable.Remove(l.element)
 	}

@@ -69,6 +69,8 @@ type limits struct {
 	// hasLargeResponses makes a unary response take a worker for its encoding, and one over largeBytes take memory. With
 	// queuesDownloads the latter also waits for its principal's link. Each can be refused, so no write may have them.
 	hasLargeResponses, queuesDownloads bool
+	// chargesOnArrival charges no memory for the part of a body that its client has only announced.
+	chargesOnArrival bool
 	// isBidirectional passes the body of a stream to its handler as it arrives.
 	isBidirectional bool
 	// ignoresBody discards a body of any size. startsOnWorker runs the handler on a worker until its first output.
@@ -93,7 +95,7 @@ var claims = &limits{
 
 var table = []*limits{claims, {
 	// One host can have 30 claims refuted from 280 connections at once.
-	name: "refutations", capacityBytes: 256 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers,
+	name: "refutations", capacityBytes: 256 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers, chargesOnArrival: true,
 	procedures: []string{api.RegistryServiceRefuteProcedure},
 }, {
 	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers, hasLargeResponses: true,
