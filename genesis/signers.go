@@ -34,7 +34,7 @@ func (g *Genesis) AddSignerChange(added SignerChange) {
 	g.SignerChanges = append(g.SignerChanges, added)
 }
 
-// FindUnrecordedRemoval returns a signer of the newest set that g records, if successions follow from g.Signers and remove it.
+// FindUnrecordedRemoval returns a signer of the newest set that g records or of a later one, if successions follow from g.Signers and remove it.
 func (g *Genesis) FindUnrecordedRemoval(successions []certificate.Succession) (signer common.Address, isFound bool) {
 	recorded := g.Signers.BuildSet(0)
 	current, err := recorded.ApplySuccessions(g.RegistryID, successions)
@@ -43,7 +43,13 @@ func (g *Genesis) FindUnrecordedRemoval(successions []certificate.Succession) (s
 			recorded = certificate.SignerSet{Sequence: change.Sequence, Signers: change.Signers}
 		}
 	}
-	for _, signer := range recorded.Signers {
+	signers := slices.Clone(recorded.Signers)
+	for _, succession := range successions {
+		if succession.NextSet.Sequence > recorded.Sequence {
+			signers = append(signers, succession.NextSet.Signers...)
+		}
+	}
+	for _, signer := range signers {
 		if err == nil && current.Sequence > recorded.Sequence && !slices.Contains(current.Signers, signer) {
 			return signer, true
 		}

@@ -125,3 +125,14 @@ func TestKeepersLinkFailsWithoutASeriesOfTheDefaultPolicy(t *testing.T) {
 		})
 	})
 }
+
+func TestRotationNeedsTheGenesisFileOfTheRemovalOfAnAddedSigner(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	added, err := cluster.AddReplica()
+	require.NoError(t, err)
+	cluster.runCommand("add", added.ID, "--peer-address", added.PeerAddress, "--client-url", added.ClientURL)
+	cluster.runCommand("remove", added.ID)
+	cluster.RemoveReplica(added.ID)
+	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the removal of signer").SignerChanges, 1)
+}

@@ -183,7 +183,7 @@ func (s *state) finishApply(work *batch) {
 
 func (c *Core) acknowledgeApply(work *batch, entries []*raftpb.Entry) {
 	for _, entry := range work.entries {
-		if c.leadership != nil && (entry.changesMembership || entry.payload.GetRejoin() != nil) {
+		if c.leadership != nil && (entry.changesMembership || entry.isMembershipFence()) {
 			c.leadership.isChangePending = false
 		}
 		if entry.changesMembership {

@@ -135,7 +135,7 @@ func (l *leadership) appendProposals() {
 	}
 	if queue := &l.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && l.canChangeMembership() {
 		entry := l.createChangeEntry(queue.popPayload())
-		entries, l.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2 || decodeEntry(entry).payload.GetRejoin() != nil
+		entries, l.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2 || decodeEntry(entry).isMembershipFence()
 	}
 	if l.isTickDue {
 		entries = append(entries, l.createTickEntry())

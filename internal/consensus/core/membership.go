@@ -30,7 +30,7 @@ type Member struct {
 
 // Membership is an immutable configuration of the cluster.
 type Membership struct {
-	// Index is that of the entry that made the last change or recorded the last rejoin, or 0.
+	// Index is that of the entry that made the last change or was the last fence, or 0.
 	Index uint64
 	// Members is sorted by ID.
 	Members []Member
@@ -39,6 +39,8 @@ type Membership struct {
 	previousVoters []uint64
 	// removedIDs tells a removed replica from one whose addition this replica has missed.
 	removedIDs []uint64
+	// initialMemberCount is 0 until a change has recorded it.
+	initialMemberCount uint64
 }
 
 // MembershipChange adds or replaces Member, or removes the member with its ID. It has no effect unless the
@@ -68,6 +70,11 @@ func (m Membership) FindMember(id uint64) (member Member, found bool) {
 
 // IsRemoved reports whether the removal of id is recorded.
 func (m Membership) IsRemoved(id uint64) bool { return slices.Contains(m.removedIDs, id) }
+
+// GetInitialMemberCount returns the number of members before the first change under rules version 4.
+func (m Membership) GetInitialMemberCount() int {
+	return cmp.Or(int(m.initialMemberCount), len(m.Members))
+}
 
 // WithChange returns the members that would result from change.
 func (m Membership) WithChange(change MembershipChange) Membership {
@@ -113,19 +120,25 @@ func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
 		}
 		next := m.WithChange(change)
 		next.Index, next.previousVoters = index, m.GetVoters()
+		next.initialMemberCount = cmp.Or(m.initialMemberCount, entry.payload.GetMembershipChange().GetInitialMemberCount())
 		next.removedIDs = slices.DeleteFunc(slices.Clone(m.removedIDs), func(id uint64) bool { return id == change.Member.ID })
 		if change.Remove && entry.payload.GetRulesVersion() >= removedIDsRulesVersion {
 			next.removedIDs = append(next.removedIDs, change.Member.ID)
 		}
 		return next
 	}
-	if entry.payload.GetRejoin() != nil {
+	if entry.isMembershipFence() {
 		m.Index = index
 	}
 	if tick := entry.payload.GetTick(); tick != nil && tick.GetConfigurationIndex() == m.Index {
 		m.previousVoters = nil
 	}
 	return m
+}
+
+// isMembershipFence reports whether e gives the membership a new index without changing it.
+func (e decodedEntry) isMembershipFence() bool {
+	return e.payload.GetRejoin() != nil || e.payload.GetFencesMembership()
 }
 
 // createChangeEntry returns the entry for a proposed change. A stale change, or the promotion of a learner that has
@@ -161,7 +174,7 @@ func (m Membership) toConfState() *raftpb.ConfState {
 }
 
 func (m Membership) toProto() *pb.Membership {
-	encoded := &pb.Membership{Index: m.Index, PreviousVoters: m.previousVoters, RemovedIds: m.removedIDs}
+	encoded := &pb.Membership{Index: m.Index, PreviousVoters: m.previousVoters, RemovedIds: m.removedIDs, InitialMemberCount: m.initialMemberCount}
 	for _, member := range m.Members {
 		encoded.Members = append(encoded.Members, member.toProto())
 	}
@@ -169,7 +182,9 @@ func (m Membership) toProto() *pb.Membership {
 }
 
 func membershipFromProto(encoded *pb.Membership) Membership {
-	membership := Membership{Index: encoded.GetIndex(), previousVoters: encoded.GetPreviousVoters(), removedIDs: encoded.GetRemovedIds()}
+	membership := Membership{
+		Index: encoded.GetIndex(), previousVoters: encoded.GetPreviousVoters(), removedIDs: encoded.GetRemovedIds(), initialMemberCount: encoded.GetInitialMemberCount(),
+	}
 	for _, member := range encoded.GetMembers() {
 		membership.Members = append(membership.Members, memberFromProto(member))
 	}

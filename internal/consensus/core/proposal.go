@@ -24,6 +24,8 @@ const (
 	PriorityNormal Priority = iota
 	// PriorityRefutation commands enter the log ahead of normal ones and of ticks.
 	PriorityRefutation
+	// PriorityOperator commands share the queue of membership changes, and make every change in transit stale.
+	PriorityOperator
 )
 
 // proposal is a request of this replica's clients.
@@ -65,17 +67,22 @@ type proposals struct {
 // ProposeCommand replicates command and calls done once: with the result of this replica's Apply, with a definite refusal,
 // or with apierror.OutcomeUnknown.
 func (c *Core) ProposeCommand(priority Priority, command []byte, done func(result any, err error)) {
-	queue := pb.Queue_QUEUE_NORMAL
-	if priority == PriorityRefutation {
+	queue, payload := pb.Queue_QUEUE_NORMAL, &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}}
+	switch priority {
+	case PriorityRefutation:
 		queue = pb.Queue_QUEUE_REFUTATION
+	case PriorityOperator:
+		queue, payload.FencesMembership = pb.Queue_QUEUE_MEMBERSHIP, true
 	}
-	c.proposals.addProposal(queue, &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}}, done)
+	c.proposals.addProposal(queue, payload, done)
 }
 
 // ChangeMembership is like ProposeCommand. A nil error means that the entry was applied; Status shows whether the change
 // took effect.
 func (c *Core) ChangeMembership(change MembershipChange, done func(error)) {
-	payload := &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_MembershipChange{MembershipChange: change.toProto()}}
+	encoded := change.toProto()
+	encoded.InitialMemberCount = uint64(c.state.membership.GetInitialMemberCount())
+	payload := &pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_MembershipChange{MembershipChange: encoded}}
 	c.proposals.addProposal(pb.Queue_QUEUE_MEMBERSHIP, payload, func(_ any, err error) { done(err) })
 }
 

@@ -30,7 +30,9 @@ func (s *senders) admitMessage(from uint64, message *pb.Message) bool {
 	switch body := message.GetBody().(type) {
 	case *pb.Message_Forward, *pb.Message_HandoverRequest:
 		return false
-	case *pb.Message_Fetch, *pb.Message_FetchReply, *pb.Message_ProbeReply: // The receiver of a reply checks its sender.
+	case *pb.Message_Fetch:
+		return !slices.Contains(s.core.describeLog().GetRemovedIds(), from)
+	case *pb.Message_FetchReply, *pb.Message_ProbeReply: // The receiver of a reply checks its sender.
 		return true
 	case *pb.Message_Probe:
 		if body.Probe.GetFenceTerm() == 0 {

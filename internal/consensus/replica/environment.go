@@ -66,6 +66,7 @@ func (e *environment) registerHandlers() {
 	e.transport.HandleDisconnect(func(peerID uint64) {
 		replica.postEvent(func() { replica.core.HandleDisconnect(peerID) })
 	})
+	e.transport.SetReaderCheck(replica.checkReader)
 	e.transport.HandleCall(transitionMethod, replica.confirmTransition)
 	e.transport.HandleStream(snapshotMethod, e.serveSnapshot)
 }
@@ -133,8 +134,11 @@ func (e *environment) OpenSnapshot(source, minIndex uint64) (core.Snapshot, erro
 	return download, nil
 }
 
-func (e *environment) serveSnapshot(ctx context.Context, _ uint64, stream io.ReadWriter) error {
+func (e *environment) serveSnapshot(ctx context.Context, from uint64, stream io.ReadWriter) error {
 	replica := e.replica
+	if err := replica.checkReader(from); err != nil {
+		return err
+	}
 	return snapshot.Serve(ctx, stream, replica.config.StateMachine, func(afterIndex uint64) (*pb.LogChunk, error) {
 		result, err := replica.callCore(ctx, func(done func(any, error)) { done(replica.core.ReadCommitted(afterIndex), nil) })
 		chunk, _ := result.(*pb.LogChunk)

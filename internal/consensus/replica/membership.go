@@ -29,9 +29,9 @@ func (r *Replica) AddMember(ctx context.Context, member Member, precondition Pre
 	if member.ID == 0 || member.ID > core.MaxReplicaID {
 		return 0, apierror.New(apierror.InvalidArgument, "replica id %d is outside the range 1 to %d", member.ID, core.MaxReplicaID)
 	}
-	initialCount := len(r.config.InitialMembers)
 	return r.reconcileMembership(ctx, precondition, func(current Membership) (*core.MembershipChange, error) {
 		existing, found := current.FindMember(member.ID)
+		initialCount := current.GetInitialMemberCount()
 		isAddressUsed := slices.ContainsFunc(current.Members, func(other Member) bool { return other.PeerAddress == member.PeerAddress })
 		switch {
 		case !found && isAddressUsed:
@@ -168,6 +168,14 @@ func (r *Replica) fetchStatus(ctx context.Context) (Status, error) {
 	result, err := r.callCore(ctx, func(done func(any, error)) { done(r.core.GetStatus(), nil) })
 	status, _ := result.(Status)
 	return status, err
+}
+
+// checkReader returns an error if replica id was removed. An unknown id may be that of a replica that is being added.
+func (r *Replica) checkReader(id uint64) error {
+	if r.GetStatus().Membership.IsRemoved(id) {
+		return apierror.New(apierror.Unavailable, "replica %d serves no data to replica %d, which was removed", r.config.ID, id)
+	}
+	return nil
 }
 
 // HandOverLeadership makes voter id the leader. It may be called on any replica.

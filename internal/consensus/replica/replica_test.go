@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
 func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
@@ -188,4 +191,68 @@ func TestEmptyDiskIsRefilledFromStreamedSnapshot(t *testing.T) {
 	cluster.startReplica(3)
 	cluster.requireReplicated(1, 3)
 	require.Positive(t, cluster.replicas[3].state.restoreCount.Load())
+}
+
+func TestOperatorCommandInvalidatesChangeInTransit(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	isSuperseded := false
+	proposeAfterCheck := func(ctx context.Context) error {
+		if isSuperseded {
+			return apierror.New(apierror.Superseded, "superseded")
+		}
+		_, err := cluster.replicas[2].Propose(ctx, replica.PriorityOperator, []byte("later command"))
+		isSuperseded = err == nil
+		return err
+	}
+	err := retryUntilTimeout(func() error {
+		_, err := cluster.replicas[1].RemoveMember(t.Context(), 3, proposeAfterCheck)
+		return err
+	})
+	require.Equal(t, apierror.Superseded, apierror.ReasonOf(err))
+	require.Equal(t, []uint64{1, 2, 3}, cluster.replicas[1].GetStatus().Membership.GetVoters())
+}
+
+func TestMemberLimitIgnoresEditedInitialMembers(t *testing.T) {
+	cluster := startCluster(t, 2, 4)
+	cluster.startReplica(3)
+	addMember := func(proposerID, id uint64) error {
+		return retryUntilTimeout(func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			_, err := cluster.replicas[proposerID].AddMember(ctx, cluster.members[id-1], permitChanges)
+			return err
+		})
+	}
+	require.NoError(t, addMember(1, 3))
+	cluster.replicas[3].stop()
+	cluster.voterCount = 3
+	cluster.startReplica(3)
+	cluster.startReplica(4)
+	require.ErrorContains(t, addMember(3, 4), "initialized with 2 replicas can have at most 3 members")
+}
+
+func TestRemovedReplicaCannotRead(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.transports[0].HandleReadCall("read", func(context.Context, uint64, []byte) ([]byte, error) { return nil, nil })
+	cluster.requireSuccess(func() error {
+		_, err := cluster.replicas[1].RemoveMember(t.Context(), 3, permitChanges)
+		return err
+	})
+	cluster.replicas[3].stop()
+	for id, isRemoved := range map[uint64]bool{2: false, 3: true} {
+		reader := cluster.transports[id-1]
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			stream, err := reader.OpenStream(t.Context(), 1, "snapshot")
+			require.NoError(collect, err)
+			defer stream.Close()
+			_, snapshotErr := stream.Read(make([]byte, 1))
+			_, callErr := reader.Call(t.Context(), 1, lanes.Body, "read", nil)
+			if isRemoved {
+				require.ErrorIs(collect, snapshotErr, io.EOF)
+				require.ErrorContains(collect, callErr, "which was removed")
+			} else {
+				require.NoError(collect, errors.Join(snapshotErr, callErr))
+			}
+		}, testTimeout, 10*time.Millisecond)
+	}
 }

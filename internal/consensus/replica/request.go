@@ -13,10 +13,12 @@ import (
 type Priority = core.Priority
 
 const (
-	// PriorityNormal is for every command but refutations and watermarks.
+	// PriorityNormal is for every command but refutations, watermarks and those of the operator.
 	PriorityNormal = core.PriorityNormal
 	// PriorityRefutation commands enter the log ahead of normal ones and of ticks.
 	PriorityRefutation = core.PriorityRefutation
+	// PriorityOperator commands are never followed by a membership change whose Precondition was checked before them.
+	PriorityOperator = core.PriorityOperator
 )
 
 // readBatch is the linearizable reads that share one request to the leader.

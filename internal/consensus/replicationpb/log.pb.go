@@ -334,9 +334,11 @@ type Payload struct {
 	//	*Payload_Rejoin
 	Body isPayload_Body `protobuf_oneof:"body"`
 	// The version of the state machine's rules under which every replica applies the body.
-	RulesVersion  uint32 `protobuf:"varint,6,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RulesVersion uint32 `protobuf:"varint,6,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The entry also has the effect of a Rejoin, so no membership change that was proposed earlier can follow it.
+	FencesMembership bool `protobuf:"varint,8,opt,name=fences_membership,json=fencesMembership,proto3" json:"fences_membership,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Payload) Reset() {
@@ -431,6 +433,13 @@ func (x *Payload) GetRulesVersion() uint32 {
 		return x.RulesVersion
 	}
 	return 0
+}
+
+func (x *Payload) GetFencesMembership() bool {
+	if x != nil {
+		return x.FencesMembership
+	}
+	return false
 }
 
 type isPayload_Body interface {
@@ -538,8 +547,10 @@ type MembershipChange struct {
 	ExpectedIndex uint64                 `protobuf:"varint,1,opt,name=expected_index,json=expectedIndex,proto3" json:"expected_index,omitempty"`
 	Member        *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
 	Remove        bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Becomes Membership.initial_member_count if that is 0.
+	InitialMemberCount uint64 `protobuf:"varint,4,opt,name=initial_member_count,json=initialMemberCount,proto3" json:"initial_member_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MembershipChange) Reset() {
@@ -591,6 +602,13 @@ func (x *MembershipChange) GetRemove() bool {
 		return x.Remove
 	}
 	return false
+}
+
+func (x *MembershipChange) GetInitialMemberCount() uint64 {
+	if x != nil {
+		return x.InitialMemberCount
+	}
+	return 0
 }
 
 // Rejoin gives the membership a new index without changing it. That invalidates every later seal whose body was
@@ -708,9 +726,11 @@ type Membership struct {
 	// The voters before the last change, until a tick shows that no leader counts them any longer.
 	PreviousVoters []uint64 `protobuf:"varint,3,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
 	// The replicas that were removed under rules version 4 or later, and not added again.
-	RemovedIds    []uint64 `protobuf:"varint,4,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedIds []uint64 `protobuf:"varint,4,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	// The number of members before the first change under rules version 4, or 0 until that change.
+	InitialMemberCount uint64 `protobuf:"varint,5,opt,name=initial_member_count,json=initialMemberCount,proto3" json:"initial_member_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -769,6 +789,13 @@ func (x *Membership) GetRemovedIds() []uint64 {
 		return x.RemovedIds
 	}
 	return nil
+}
+
+func (x *Membership) GetInitialMemberCount() uint64 {
+	if x != nil {
+		return x.InitialMemberCount
+	}
+	return 0
 }
 
 // AppliedMetadata is stored by the state machine with its applied index.
@@ -856,7 +883,7 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12G\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2'.bcr.internal.replication.v1.MembershipR\n" +
-	"membership\"\xe6\x02\n" +
+	"membership\"\x93\x03\n" +
 	"\aPayload\x12\x1b\n" +
 	"\torigin_id\x18\x01 \x01(\x04R\boriginId\x12\x1f\n" +
 	"\vproposal_id\x18\x02 \x01(\x06R\n" +
@@ -865,31 +892,34 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x04tick\x18\x04 \x01(\v2!.bcr.internal.replication.v1.TickH\x00R\x04tick\x12\\\n" +
 	"\x11membership_change\x18\x05 \x01(\v2-.bcr.internal.replication.v1.MembershipChangeH\x00R\x10membershipChange\x12=\n" +
 	"\x06rejoin\x18\a \x01(\v2#.bcr.internal.replication.v1.RejoinH\x00R\x06rejoin\x12#\n" +
-	"\rrules_version\x18\x06 \x01(\rR\frulesVersionB\x06\n" +
+	"\rrules_version\x18\x06 \x01(\rR\frulesVersion\x12+\n" +
+	"\x11fences_membership\x18\b \x01(\bR\x10fencesMembershipB\x06\n" +
 	"\x04body\"\x96\x01\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tcredit_ms\x18\x02 \x01(\x04R\bcreditMs\x12$\n" +
 	"\x0estart_delay_ms\x18\x03 \x01(\x04R\fstartDelayMs\x12/\n" +
-	"\x13configuration_index\x18\x04 \x01(\x04R\x12configurationIndex\"\x8e\x01\n" +
+	"\x13configuration_index\x18\x04 \x01(\x04R\x12configurationIndex\"\xc0\x01\n" +
 	"\x10MembershipChange\x12%\n" +
 	"\x0eexpected_index\x18\x01 \x01(\x04R\rexpectedIndex\x12;\n" +
 	"\x06member\x18\x02 \x01(\v2#.bcr.internal.replication.v1.MemberR\x06member\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"\b\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\x120\n" +
+	"\x14initial_member_count\x18\x04 \x01(\x04R\x12initialMemberCount\"\b\n" +
 	"\x06Rejoin\"t\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
 	"\n" +
 	"client_url\x18\x03 \x01(\tR\tclientUrl\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xab\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xdd\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\amembers\x18\x02 \x03(\v2#.bcr.internal.replication.v1.MemberR\amembers\x12'\n" +
 	"\x0fprevious_voters\x18\x03 \x03(\x04R\x0epreviousVoters\x12\x1f\n" +
 	"\vremoved_ids\x18\x04 \x03(\x04R\n" +
-	"removedIds\"n\n" +
+	"removedIds\x120\n" +
+	"\x14initial_member_count\x18\x05 \x01(\x04R\x12initialMemberCount\"n\n" +
 	"\x0fAppliedMetadata\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12G\n" +
 	"\n" +

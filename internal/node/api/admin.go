@@ -52,7 +52,7 @@ func (s *Server) beginOperatorCommand(ctx context.Context, command []byte) (id c
 		if err != nil {
 			return id, registry.Result{}, err
 		}
-		result, err = s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodeOperatorCommand(id, command))
+		result, err = s.proposeCommand(ctx, replica.PriorityOperator, registry.EncodeOperatorCommand(id, command))
 		if header != "" || apierror.ReasonOf(err) != apierror.Superseded {
 			return commandid.ID{AfterIndex: uint64(result.CommitIndex), Nonce: id.Nonce}, result, err
 		}

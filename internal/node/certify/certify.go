@@ -92,7 +92,7 @@ func handleProposals[Message any, Pointer interface {
 	*Message
 	proto.Message
 }](c *Certifier, method string, check func(context.Context, Pointer) (common.Hash, error)) {
-	c.config.Transport.HandleCall(method, func(ctx context.Context, peerID uint64, request []byte) ([]byte, error) {
+	c.config.Transport.HandleReadCall(method, func(ctx context.Context, peerID uint64, request []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 		defer cancel()
 		return c.config.Gate.AdmitPeerCall(ctx, method, peerID, len(request), func(ctx context.Context) ([]byte, error) {

@@ -82,7 +82,7 @@ func Open(config Config) (*Store, error) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bcr_headers_verified", Help: "Consecutive heights in the header table, from the source's first.",
 	}, func() float64 { return float64(store.GetHeaderCount()) })
-	config.Transport.HandleCall(methodGetEntries, store.handleGetEntries)
+	config.Transport.HandleReadCall(methodGetEntries, store.handleGetEntries)
 	config.Transport.HandleGatewayCall(methodGetEntries, store.handleGetEntries)
 	return store, nil
 }

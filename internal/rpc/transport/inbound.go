@@ -74,6 +74,23 @@ func (t *Transport) HandleMemberCall(method string, handler CallHandler) {
 	})
 }
 
+// HandleReadCall is like HandleCall, for a method that returns stored data. It refuses a replica that fails the check of SetReaderCheck.
+func (t *Transport) HandleReadCall(method string, handler CallHandler) {
+	t.HandleCall(method, func(ctx context.Context, from uint64, request []byte) ([]byte, error) {
+		if checkReader := t.readerCheck.Load(); checkReader != nil {
+			if err := (*checkReader)(from); err != nil {
+				return nil, err
+			}
+		}
+		return handler(ctx, from, request)
+	})
+}
+
+// SetReaderCheck sets the function that admits the callers of HandleReadCall. Until then every replica is admitted.
+func (t *Transport) SetReaderCheck(checkReader func(peerID uint64) error) {
+	t.readerCheck.Store(&checkReader)
+}
+
 // HandleGatewayCall sets the handler of a method that gateways may call. Its second argument is the gateway's id.
 //
 // A gateway has a Transport with a gateway identity and no Listener. It is not a peer of the replicas that it dials: it

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,7 @@ type Transport struct {
 
 	peerHandlers, gatewayHandlers laneHandlers
 	streamHandlers                handlerTable[StreamHandler]
+	readerCheck                   atomic.Pointer[func(peerID uint64) error]
 
 	mutex             sync.RWMutex
 	peers             map[uint64]*peer

@@ -209,3 +209,21 @@ func TestOneMarkerOfStoppedVoterPreventsFirstStart(t *testing.T) {
 	c.runFor(5 * time.Second)
 	require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
 }
+
+func TestRemovedReplicaCannotFetchTheLog(t *testing.T) {
+	c := startCluster(t, 4)
+	removed, unknown := c.hosts[3], c.addHost()
+	c.removeVoter(c.hosts[0], removed)
+	var receiverIDs []uint64
+	c.intercept = func(sent envelope) bool {
+		if sent.message.GetFetchReply() != nil {
+			receiverIDs = append(receiverIDs, sent.to)
+		}
+		return false
+	}
+	for _, sender := range []*host{removed, unknown} {
+		c.deliverEnvelope(envelope{direction: direction{from: sender.id, to: 1}, message: &pb.Message{Body: &pb.Message_Fetch{Fetch: &pb.Fetch{}}}})
+	}
+	c.runFor(time.Second)
+	require.Equal(t, []uint64{unknown.id}, receiverIDs)
+}
