@@ -16,4 +16,11 @@ Refusing writes for its sake was rejected, because one small disk would stop the
 multiply the quotas of transfers and evidence.
 
 **Still open.** The log on a minority's disks (`TestKnownIssueLogUsesDiskReserveOfMinority`), and the growth of the state
-(`TestKnownIssueExpiredTransferIsNotPruned`). Pruning was not attempted; [write-quotas.md](write-quotas.md) has the rejected options.
+(`TestKnownIssueExpiredTransferIsNotPruned`). Each fix contradicts another promise:
+
+- A replica applies a refutation only after every earlier entry. A nearly full replica therefore either stores the others' writes, or stops at the first one
+  and can accept no refutation either. Its reserve holds only if every replica refuses writes for its sake, and then one small disk stops a registry that must tolerate two failures.
+- The record of a transfer is what answers a resend. Without it, a transfer that was applied gets `EXPIRED`, which tells a client with an unknown outcome that it may pay again.
+  Pruning would also bound nothing, because the sender chooses the expiry. A limit on the expiry, or a fee, changes the released API.
+
+[write-quotas.md](write-quotas.md) has the other rejected options.

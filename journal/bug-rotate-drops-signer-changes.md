@@ -12,3 +12,12 @@ retest found that the documented removal did not say to delete `cluster/replica-
 **Test.** `TestRotationNeedsTheGenesisFileOfARemoval`.
 
 **Cost.** After a removal under an earlier release, `bcr cluster remove` must be repeated once before a rotation.
+
+## Two cases that the check missed
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| The registry does not answer | The command printed a note and continued. | A step that changes the genesis file refuses, unless `--genesis` on the command line names the published file. | `TestRotationWithoutRegistryNeedsThePublishedGenesisFile` |
+| A signer was added and then removed | Only the signers of the files' newest set were compared. | Those of every later set are compared too. | `TestRotationNeedsTheGenesisFileOfTheRemovalOfAnAddedSigner` |
+
+**Cost.** A rotation of a stopped cluster needs that flag. `bcr rotate certificates` and `bcr init hosts` do not, because a registry may need their files to start.

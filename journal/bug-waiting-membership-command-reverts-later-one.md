@@ -18,5 +18,16 @@ command's id. The client returns `SUPERSEDED` for these two commands.
 **Cost.** Any later command of the operator abandons a waiting `add` or `remove`, so they cannot run concurrently. One that changes nothing
 commits one more entry, which makes the seals in transit stale, as a replica's restart does. Speed was not measured.
 
-**Limits.** An abandoned command ends only when its wait does. A membership entry in transit can still follow a command such as `set-limits`,
-with which it commutes. No attempt failed.
+**Limits.** An abandoned command ends only when its wait does. No attempt failed.
+
+## A change in transit
+
+A model's review found that a change whose precondition had passed could still commit just after a later command that changes no member.
+
+**Cause.** The check and the commit were separate steps, and only a later membership command made the change stale.
+
+**Fix.** The entry of every operator command gives the membership a new index (`Payload.fences_membership`). A separate fence before or after it would leave a gap.
+
+**Test.** `TestOperatorCommandInvalidatesChangeInTransit`.
+
+**Cost.** An operator command makes the seals in transit that have an external body stale, as a restart does, and the replica repeats them. Speed was not measured.

@@ -154,7 +154,7 @@ func newInitHostsCommand(layout *provision.Layout) *cobra.Command {
 			"A new host gets new keys, which you then designate. On an EVM chain, first put its JSON-RPC URL in rpc-ID.url in the cluster directory.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := connection.importRevocations(command, *layout); err != nil {
+			if err := connection.importRevocations(command, *layout, false); err != nil {
 				return err
 			}
 			return writeHostFiles(command, *layout)

@@ -17,12 +17,16 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const revocationCheckTimeout = 5 * time.Second
+const (
+	revocationCheckTimeout = 5 * time.Second
+	// requiredRevocationCheckTimeout replaces it if the command fails without an answer.
+	requiredRevocationCheckTimeout = 20 * time.Second
+)
 
 // importRevocations precedes a command whose genesis files the operator distributes. It copies the revocations of --genesis
-// to layout, and fails if the registry has one that no file records. A registry that does not answer is no error, because it
-// may need the command's files to start.
-func (f *connectionFlags) importRevocations(command *cobra.Command, layout provision.Layout) error {
+// to layout, and fails if the registry has one that no file records. If isPublished, a registry that does not answer is an error
+// unless the command line names the published file. Otherwise it is none, because the registry may need the command's files to start.
+func (f *connectionFlags) importRevocations(command *cobra.Command, layout provision.Layout, isPublished bool) error {
 	var copies []*genesis.Genesis
 	if f.genesisPath != "" {
 		published, err := f.loadGenesis()
@@ -39,7 +43,15 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 		reportDiscardedUnfreezes(command, merged, published)
 	}
 	cluster := connectionFlags{genesisPath: layout.GenesisPath(), registryURLs: f.registryURLs}
-	unfreezeEpoch, successions, err := cluster.fetchRevocations(command.Context())
+	requiresAnswer, timeout := isPublished && !command.Flags().Changed("genesis"), revocationCheckTimeout
+	if requiresAnswer {
+		timeout = requiredRevocationCheckTimeout
+	}
+	unfreezeEpoch, successions, err := cluster.fetchRevocations(command.Context(), timeout)
+	if err != nil && requiresAnswer {
+		return fmt.Errorf("the registry did not report its revocations, so the new genesis file could lack one: start it or set --registry, "+
+			"or pass --genesis with the file that the last bcr cluster remove or unfreeze updated (%s if there was none): %w", layout.GenesisPath(), err)
+	}
 	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "The registry did not answer, so the revocations are those of the genesis files in --dir and of --genesis.")
 	} else if err := provision.RecordStart(layout); err != nil {
@@ -65,13 +77,13 @@ func reportDiscardedUnfreezes(command *cobra.Command, merged, published *genesis
 	}
 }
 
-func (f *connectionFlags) fetchRevocations(ctx context.Context) (unfreezeEpoch uint64, successions []certificate.Succession, _ error) {
+func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Duration) (unfreezeEpoch uint64, successions []certificate.Succession, _ error) {
 	registry, err := f.newClient()
 	if err != nil {
 		return 0, nil, err
 	}
 	defer registry.Close()
-	ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	listed, listErr := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
 	filter, filterErr := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})

@@ -15,7 +15,6 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -135,25 +134,4 @@ func TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch(t *testing.T) {
 	sealed, err := cluster.client.SubmitClaim(t.Context(), signed)
 	require.NoError(t, err)
 	cluster.requireRefuted(&bcrv1.RefuteRequest{ClaimId: sealed.GetClaimId(), Payee: testPayee, Proof: proveEvent(omittedPosition)})
-}
-
-// Expected to fail: bcr rotate writes no genesis file that lacks a revocation, even while the registry does not answer.
-func TestKnownIssueRotationWithoutRegistryMissesRevocation(t *testing.T) {
-	t.Parallel()
-	cluster := startCertifyingCluster(t)
-	cluster.runCommand("remove", 5)
-	cluster.RemoveReplica(5)
-	published, err := genesis.Load(cluster.Layout.GenesisPath())
-	require.NoError(t, err)
-	require.Len(t, published.SignerChanges, 1)
-	require.NoError(t, cluster.Genesis.Save(cluster.Layout.GenesisPath()))
-	for _, replica := range cluster.ListReplicas() {
-		replica.Kill()
-	}
-
-	runBinary(t, "rotate", "token", "--dir", string(cluster.Layout))
-	rotated, err := genesis.Load(cluster.Layout.GenesisPath())
-	require.NoError(t, err)
-	require.NotEqual(t, published.OperatorTokenHash, rotated.OperatorTokenHash)
-	require.Empty(t, rotated.SignerChanges)
 }

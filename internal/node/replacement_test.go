@@ -136,3 +136,14 @@ func TestRotationNeedsTheGenesisFileOfTheRemovalOfAnAddedSigner(t *testing.T) {
 	cluster.RemoveReplica(added.ID)
 	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the removal of signer").SignerChanges, 1)
 }
+
+func TestRotationWithoutRegistryNeedsThePublishedGenesisFile(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	cluster.runCommand("remove", 5)
+	cluster.RemoveReplica(5)
+	for _, replica := range cluster.ListReplicas() {
+		replica.Kill()
+	}
+	require.Len(t, cluster.rotateWithPublishedGenesis("did not report its revocations").SignerChanges, 1)
+}

@@ -85,7 +85,7 @@ func (p *Procedure) adoptGenesisFile(sources replies, newest *pb.ProbeReply, isE
 func (p *Procedure) awaitGenesisConfirmation() {
 	p.needsGenesisConfirmation = true
 	p.description += "; if the replicas and limits in its genesis file are certainly those of the registry's first start, " +
-		"`bcr cluster vouch` rebuilds the state from its log"
+		"`bcr cluster vouch` rebuilds the state from its log; otherwise restore them first"
 }
 
 // ConfirmLogEpoch declares that a log of format version 1 is from after the last restore. It returns false, and has no
