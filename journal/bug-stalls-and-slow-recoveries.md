@@ -1,6 +1,6 @@
 # Stalls and slow recoveries under load (open)
 
-The project's own load and fault tests found these, except the last two, which independent testers found. Those were models. No fix was attempted, and the
+The project's own load and fault tests found these, except the last, which independent testers found. Those were models. No fix was attempted, and the
 runs were not repeated for this entry. None has a reproduction script or a test: they showed in long or heavily loaded runs, several only once.
 
 | Condition | Symptom | Record |
@@ -13,5 +13,4 @@ runs were not repeated for this entry. None has a reproduction script or a test:
 | Quorum loss with pauses, power losses or slow uploads | `NO_QUORUM` after 3 to 14.5 s instead of 750 ms. In a later check, all but one of 1,027 slow refusals overlapped a fault of that replica or of the client's network. | [history-checker.md](history-checker.md) |
 | Reading at 128 to 200 kB/s from an overloaded replica | 2 of 10 readers were aborted. A queued last upload attempt also does not fail over. | [admission.md](admission.md) |
 | A load average of 200 to 350 | The challenge clock gained up to 752 ms, against a check of 500 ms. No window was short. | [independent-check.md](independent-check.md) |
-| Many distinct filters, with 300 lagging watchers on the reader's address | A decision feed stayed over 30 s behind without an error, in 4 of 4 runs. It may be the rate limit of feeds. | |
 | Three of seven replicas cut off, and an overload from one address | Afterwards most requests still got no answer, once. The load generator was itself late. | |

@@ -30,6 +30,7 @@ type exchange struct {
 	class     *class
 	principal principal
 	address   string
+	procedure string
 	ctx       context.Context
 
 	memory *lease
@@ -58,7 +59,7 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if err := cmp.Or(e.gate.checkRequest(request), e.checkLength(request.ContentLength)); err != nil {
 		return err
 	}
-	e.principal, e.address = e.gate.identifyPrincipal(request), request.RemoteAddr
+	e.principal, e.address, e.procedure = e.gate.identifyPrincipal(request), request.RemoteAddr, request.URL.Path
 	e.memory = e.class.memory.openLease(e.principal)
 	defer e.close()
 	e.skipsSlotQueue = !e.memory.exceedsShare()
@@ -270,7 +271,7 @@ func (e *exchange) paceFeed(byteCount int) error {
 	if e.class.limits != defaultStream || e.principal.isDesignated {
 		return nil
 	}
-	return e.gate.feedBytes.waitForTokens(e.ctx, e.address, byteCount)
+	return e.gate.feedBytes.waitForTokens(e.ctx, e.address, e.procedure, byteCount)
 }
 
 func (e *exchange) startWriteTimeout() {

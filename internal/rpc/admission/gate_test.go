@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -190,6 +191,28 @@ func TestHostsShareTheBandwidthOfFeedsEqually(t *testing.T) {
 		for address, streamCount := range map[string]int{"many:1": 100, "few:1": 2} {
 			for range streamCount {
 				go handler.ServeHTTP(discardedResponse{}, newRequest(t.Context(), address))
+			}
+		}
+		time.Sleep(2 * time.Second)
+		for _, byteCount := range sentBytes {
+			require.InEpsilon(t, feedBytesPerProcessor*runtime.GOMAXPROCS(0), byteCount.Load(), 0.15)
+		}
+	})
+}
+
+func TestFeedMethodsOfAHostShareItsBandwidthEqually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		message, sentBytes := make([]byte, mib), map[string]*atomic.Int64{"/sweep": {}, "/decisions": {}}
+		handler := NewGate(Config{}).WrapProcedure("", true, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			for _, err := writer.Write(message); err == nil; _, err = writer.Write(message) {
+				sentBytes[request.URL.Path].Add(mib)
+			}
+		}))
+		for path, streamCount := range map[string]int{"/sweep": 100, "/decisions": 2} {
+			for index := range streamCount {
+				request := newRequest(t.Context(), "host:"+strconv.Itoa(streamCount+index))
+				request.URL.Path = path
+				go handler.ServeHTTP(discardedResponse{}, request)
 			}
 		}
 		time.Sleep(2 * time.Second)

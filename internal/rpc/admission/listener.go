@@ -173,6 +173,6 @@ func limitHandshakes(handshakes pacer) func(*tls.ClientHelloInfo) (*tls.Config, 
 	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), queueTimeout)
 		defer cancel()
-		return nil, handshakes.waitForTokens(ctx, hello.Conn.RemoteAddr().String(), 1)
+		return nil, handshakes.waitForTokens(ctx, hello.Conn.RemoteAddr().String(), "", 1)
 	}
 }

@@ -42,6 +42,11 @@ func runTask[T any](ctx context.Context, s *scheduler, owner principal, address 
 // acquireWorkers takes workerCount workers as soon as one is idle. It returns a refusal if ctx ends first. address identifies
 // the connection.
 func (s *scheduler) acquireWorkers(ctx context.Context, owner principal, address string, workerCount int) error {
+	return s.acquireInQueue(ctx, workerCount, owner.name, address)
+}
+
+// acquireInQueue is acquireWorkers for a waiter at path in the fairQueue. All waiters of s must have paths of one length.
+func (s *scheduler) acquireInQueue(ctx context.Context, workerCount int, path ...string) error {
 	if ctx.Err() != nil {
 		return errCallerLeft
 	}
@@ -50,7 +55,7 @@ func (s *scheduler) acquireWorkers(ctx context.Context, owner principal, address
 	}
 	queued := &waiter{workerCount: workerCount, started: make(chan struct{})}
 	s.mutex.Lock()
-	s.waiting.pushWaiter(queued, owner.name, address)
+	s.waiting.pushWaiter(queued, path...)
 	s.startWaiters()
 	s.mutex.Unlock()
 	select {
@@ -104,8 +109,10 @@ func newPacer(perSecond, burst int) pacer {
 	return pacer{queue: newScheduler(1), tokens: rate.NewLimiter(rate.Limit(perSecond), burst)}
 }
 
-func (p pacer) waitForTokens(ctx context.Context, address string, tokenCount int) error {
-	if err := p.queue.acquireWorkers(ctx, getHost(address), address, 1); err != nil {
+// waitForTokens divides the turns of a host between its procedures before its connections, so that hundreds of watchers do not
+// starve a decision feed on their address.
+func (p pacer) waitForTokens(ctx context.Context, address, procedure string, tokenCount int) error {
+	if err := p.queue.acquireInQueue(ctx, 1, getHost(address).name, procedure, address); err != nil {
 		return err
 	}
 	defer p.queue.addIdle(1)
