@@ -62,7 +62,7 @@ func (e *evaluation) decideOutcome(frontiers *frontierSet) outcome {
 	case hasHistory && hasTail && head.isConfirmed(swept):
 		return outcome{kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN}
 	case !e.policy.isReachedBy(frontiers[claimedLayer]):
-		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED)
+		return e.explainGaps(bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED)
 	case !head.isReachedBy(frontiers[tailLayer]):
 		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED)
 	case !hasHistory:
@@ -72,6 +72,15 @@ func (e *evaluation) decideOutcome(frontiers *frontierSet) outcome {
 	default:
 		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED)
 	}
+}
+
+// explainGaps is explainReason with a remedy that works for a wallet on which no claim with the policy's terms is valid.
+func (e *evaluation) explainGaps(reason bcrv1.VerdictReason) outcome {
+	explained := explainReason(reason)
+	if !e.series.key.coversDataSlots && *e.removeDataSlots(&e.allTerms) != e.allTerms {
+		explained.remedy = "no claim can cover a wallet below 2^96 in an event's data: use a policy whose terms have only topic slots"
+	}
+	return explained
 }
 
 // applyHeadAge returns the required head for a wallet with the given frontiers. If the last swept block is older than the

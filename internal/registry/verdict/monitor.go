@@ -385,7 +385,7 @@ func (m *Monitor) recordVerdict(wallet *monitoredWallet, decided outcome, proven
 	if wallet.isEvaluated = true; wallet.cursor == cursor {
 		return
 	}
-	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || proven != nil {
+	if count := len(m.changes); count == 0 || m.changes[count-1].GetCursor() != cursor || m.changes[count-1].GetRemedy() != decided.remedy || proven != nil {
 		m.changes = append(m.changes, &bcrv1.VerdictChange{
 			Cursor: cursor, Kind: decided.kind, Reason: decided.reason, Remedy: decided.remedy, NeedsWalletClaim: decided.needsWalletClaim,
 		})

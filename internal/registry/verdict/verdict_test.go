@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -277,4 +278,17 @@ func TestClaimsAreListedWhateverTheTail(t *testing.T) {
 	coverage, err := verdict.NewEvaluator(loadInlineMembers).ListClaims(t.Context(), state.View(), required, registrytest.Borrower, verdict.Page{Size: 10})
 	require.NoError(t, err)
 	require.Len(t, coverage.GetClaimIds(), 1)
+}
+
+func TestRemedyForALowAddressInADataWordIsNotAClaim(t *testing.T) {
+	state, wallets := registrytest.New(t), []common.Address{{8: 0xff}, registrytest.Borrower}
+	state.AddBlocks(10)
+	for slot, isClaimable := range map[claim.Slot]bool{claim.Topic1: true, claim.Data0: false} {
+		filter := state.NewFilter(claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: slot})
+		lender := newSubscriber(t, verdict.Policy{Filter: filter, TargetHeight: 9}, wallets)
+		for i, actual := range lender.checkAllVerdicts(t, state.View(), time.Now()) {
+			require.Equal(t, isClaimable || i == 1, strings.Contains(actual.GetRemedy(), "bcr claim submit"), actual)
+			require.Equal(t, actual.GetRemedy(), lender.latest[actual.GetWallet()].GetRemedy())
+		}
+	}
 }
