@@ -19,5 +19,12 @@ verifies until it expires. `remove` can be repeated, which also finishes its wai
 
 **Failed attempts:** None.
 
-**Still open.** The backdated forgery (`TestKnownIssueBackdatedCertificateOfRetiredSignersVerifies`). No fix was attempted: an offline verifier could
-refuse it only by refusing the honest earlier certificates too.
+**Still open.** The backdated forgery (`TestKnownIssueBackdatedCertificateOfRetiredSignersVerifies`). No rule on the present certificates can refuse it. Holders of a majority
+of the keys can produce exactly the bytes that the set would have issued before the change, for any wallet. A verifier has only those bytes and the genesis file, so it accepts
+both or neither. A bound on the commit index fails like that on the timestamp, because the forger chooses it. Each way out is a new protocol, and none was built:
+
+- The genesis file lists every unexpired certificate of the retired set. Replicas would have to commit each certificate before they sign it.
+- The new set signs earlier certificates again. Each holder would have to fetch one, so those issued before the change would not stay valid.
+- Keys that evolve with time. The EVM cannot verify them with `ecrecover`, and a copy of a key from before the change still signs for that time.
+
+A verifier that prefers to refuse both sets `Requirements.SignerSet` to the current set, as a contract does.

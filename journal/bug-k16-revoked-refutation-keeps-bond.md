@@ -7,6 +7,15 @@ verdict, but the claim stays `REFUTED`, and its bond is not returned.
 
 **Cause.** A settlement is permanent. Half of the bond is burned, and the payee may have spent the rest.
 
-**Fix.** Not attempted. A refund would settle a bond twice, and would have to create funds or take them from another account.
+**Why it stays.** Each way to repair it breaks a promise that holds without faulty attestors. They were rejected by analysis, and none was built.
+
+| Repair | Breaks |
+|---|---|
+| Take the reward back | The payee may have transferred it, so a balance would be negative, or a third party would pay. |
+| Pay the bond from new funds | The sum of all balances stays constant. |
+| Return only the burned half | Each bond settles exactly once, either returned or split. Readers of the decision feed have booked that settlement. |
+| Hold each reward in escrow | An unfreeze can come at any later time, so no reward could ever be paid. |
+
+The trust model excludes a threshold of attestors that signs a false checkpoint. The operator can compensate the account with a transfer.
 
 **Test.** `TestKnownIssueRevokedRefutationKeepsBond`, which is expected to fail.
