@@ -13,3 +13,7 @@ command refuses before any change.
 **Test.** `TestPolicyUpgradeKeepsCleanAboveTheBondAndWindowOfTheSeries`.
 
 **Cost.** The command lists every claim once, which is not measured at 20M claims, and waits for the longest window. The two flags avoid both.
+
+**A regression of that fix.** Anyone's claim with a long window, by default up to 7 days, made the command add a series with that window and wait for it. The registry cannot tell
+a borrower from a third party, so the command now refuses before any change if the window exceeds every series' by over an hour, and asks for `--min-window`
+(`TestPolicyUpgradeDoesNotWaitForTheLongWindowOfAThirdParty`).

@@ -22,7 +22,11 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-const coveragePollInterval = 500 * time.Millisecond
+const (
+	coveragePollInterval = 500 * time.Millisecond
+	// maxImplicitExtraWindow bounds how much a borrower's claim, which anyone can seal, prolongs an upgrade without --min-window.
+	maxImplicitExtraWindow = time.Hour
+)
 
 type policyUpgradeFlags struct {
 	clusterFlags
@@ -53,7 +57,8 @@ func newPolicyUpgradeCommand() *cobra.Command {
 Each affected series gets a successor, and the added terms are covered from the first height. The command waits
 until that coverage is final, which takes at least one challenge window. Without FILE, it then moves the bare names.
 No verdict is interrupted: the added terms get the longest window of any borrower's claim, unless --min-window states
-the most that a lender requires. If such a claim has a higher bond than the series, --min-bond is required likewise.
+the most that a lender requires. That flag is required if the window exceeds the series' by over an hour, and --min-bond
+if such a claim has a higher bond than the series.
 If the command is stopped, run it again.`,
 		Example: `  bcr policy upgrade
   bcr policy upgrade --prepare --wallets book.csv >changes.csv
@@ -173,18 +178,25 @@ func (f *policyUpgradeFlags) planHistory(
 }
 
 // findRequirement takes from the borrowers' claims what the flags do not state. A bond above those of series needs the
-// flag, because the keepers must fund it.
+// flag, because the keepers must fund it. So does a much longer window, because the upgrade waits for it.
 func (f *policyUpgradeFlags) findRequirement(
 	command *cobra.Command, registry *client.Client, series successor.Definitions, changes []successor.Change,
 ) (required successor.Requirement, err error) {
-	hasBond := command.Flags().Changed("min-bond")
-	if !hasBond || !command.Flags().Changed("min-window") {
+	hasBond, hasWindow := command.Flags().Changed("min-bond"), command.Flags().Changed("min-window")
+	if !hasBond || !hasWindow {
 		if required, err = successor.FindHighestRequirement(command.Context(), registry, changes); err != nil {
 			return required, err
 		}
 	}
 	if !hasBond && !slices.ContainsFunc(series, func(funded claim.SeriesDefinition) bool { return funded.Bond >= required.Bond }) {
 		return required, fmt.Errorf("a borrower's claim has bond %d, which no series has: set --min-bond to the highest min_bond of any lender", required.Bond)
+	}
+	isNearWindow := func(other claim.SeriesDefinition) bool {
+		return other.WindowMs+uint64(maxImplicitExtraWindow.Milliseconds()) >= required.WindowMs
+	}
+	if !hasWindow && !slices.ContainsFunc(series, isNearWindow) {
+		return required, fmt.Errorf("a borrower's claim has window %v, for which the upgrade would wait: set --min-window to the highest min_window of any lender",
+			time.Duration(required.WindowMs)*time.Millisecond)
 	}
 	overrideIfSet(command, "min-bond", &required.Bond, f.minBond)
 	overrideIfSet(command, "min-window", &required.WindowMs, uint64(f.minWindow.Milliseconds()))

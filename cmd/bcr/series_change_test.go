@@ -64,6 +64,14 @@ func TestPolicyUpgradeKeepsCleanAboveTheBondAndWindowOfTheSeries(t *testing.T) {
 	require.Equal(t, []string{previousVersion, newestVersion}, versions)
 }
 
+func TestPolicyUpgradeDoesNotWaitForTheLongWindowOfAThirdParty(t *testing.T) {
+	cluster := startUpgradeCluster(t, policy.NeverLiquidated, previousVersion)
+	cluster.runCommand("claim submit --window 48h")
+	cluster.requireRefusal("policy upgrade", "--min-window")
+	require.NotContains(t, cluster.runCommand("series list"), ".v2")
+	cluster.runCommand("policy upgrade --min-window 1s")
+}
+
 func TestFirstHeightAppliesToEveryTermOfASuccessor(t *testing.T) {
 	cluster, policyPath := startUpgradeCluster(t, "lender", "spark"), filepath.Join(t.TempDir(), "lender.yaml")
 	require.NoError(t, os.WriteFile(policyPath, []byte("include: [spark, aave-v3]"), 0o600))
