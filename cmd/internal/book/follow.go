@@ -108,10 +108,7 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 			}
 			for i := w.starts[index]; i < w.starts[index+1]; i++ {
 				if cursor := w.cursors.getCursor(i); cursor == 0 || cursor != change.GetCursor() {
-					if changes = append(changes, entryChange{i, change}); cursor != 0 {
-						needsSync = true
-						w.cursors.setCursor(i, unconfirmedCursor)
-					}
+					changes, needsSync = append(changes, entryChange{i, change}), w.invalidateCursor(i) || needsSync
 				}
 			}
 		}
@@ -140,6 +137,14 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 		w.cursors.setCursor(change.index, change.GetCursor())
 	}
 	return nil
+}
+
+// invalidateCursor reports whether the entry at index had a cursor, which it replaces with unconfirmedCursor.
+func (w *changeWriter) invalidateCursor(index int) (hadCursor bool) {
+	if hadCursor = w.cursors.getCursor(index) != 0; hadCursor {
+		w.cursors.setCursor(index, unconfirmedCursor)
+	}
+	return hadCursor
 }
 
 func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, changes []entryChange) error {
