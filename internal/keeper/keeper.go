@@ -25,6 +25,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -62,6 +63,8 @@ type keeper struct {
 	metrics       *metrics
 	health        health
 	indexWarnings rate.Sometimes
+	// counts holds the recently scanned blocks, so that the attempt after a refusal or a timeout does not download them again.
+	counts *cache.Cache[countKey, blockCount]
 	// availableBalance is the latest balance read, or nil before the first.
 	availableBalance atomic.Pointer[uint64]
 }
@@ -76,6 +79,7 @@ func newKeeper(config Config, registerer prometheus.Registerer) *keeper {
 		metrics:       metrics,
 		health:        health{logger: config.Logger, ready: metrics.ready, failures: map[string]error{registryComponent: errNotConnected, fundsComponent: errNotConnected}},
 		indexWarnings: rate.Sometimes{Interval: warningInterval},
+		counts:        cache.New[countKey, blockCount](maxCachedEvents),
 	}
 }
 

@@ -77,12 +77,9 @@ func (w *worker) splitRange(ctx context.Context, current task, unclaimed claim.R
 	scope.SetRange(unclaimed)
 	claims := splitter{next: claim.Claim{Scope: scope, Bond: current.definition.Bond, WindowMs: current.definition.WindowMs}, emit: emit}
 	for fromHeight := scope.FromHeight; fromHeight <= scope.ThroughHeight; {
-		counts, throughHeight, err := w.countPrefix(ctx, current.state, scope.SelectHeights(fromHeight, scope.ThroughHeight))
+		throughHeight, err := w.countPrefix(ctx, current.state, scope.SelectHeights(fromHeight, scope.ThroughHeight), claims.addBlock)
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return fmt.Errorf("count the events from height %d: %w", fromHeight, err)
-		}
-		for _, count := range counts {
-			claims.addBlock(count)
 		}
 		fromHeight = throughHeight + 1
 	}

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,12 +142,19 @@ func (w *worker) findTask(ctx context.Context, state *snapshot) (found task, err
 	return found, err
 }
 
-// confirmLostRace returns lost if the refused range is still unclaimed. In a backlog it then waits while the winner
-// makes progress, so that the source proves the backlog only once.
+// confirmLostRace returns lost if the refused range is still unclaimed, unless a newer checkpoint has outdated its end. In a
+// backlog it waits while the winner of the range makes progress, so that the source proves the backlog only once.
 func (w *worker) confirmLostRace(ctx context.Context, lost lostRaceError) error {
 	current, err := w.findTask(ctx, nil)
-	if err != nil || slices.ContainsFunc(current.ranges, func(unclaimed claim.Range) bool { return unclaimed.Contains(lost.draft.GetRange()) }) {
-		return cmp.Or(err, lost.error)
+	if err != nil {
+		return err
+	}
+	refused := lost.draft.GetRange()
+	if i := slices.IndexFunc(current.ranges, func(unclaimed claim.Range) bool { return unclaimed.Contains(refused) }); i >= 0 {
+		if !lost.draft.hasSuccessor && refused.End.IsBefore(current.ranges[i].End) {
+			return nil // A short claim must end at a recent checkpoint, and the next attempt does.
+		}
+		return lost.error
 	}
 	w.metrics.lostRaces.Inc()
 	for lost.draft.hasSuccessor && countBlocks(current.ranges) > recentBlockCount && wait.Sleep(ctx, standbyInterval) == nil {
