@@ -136,7 +136,9 @@ type failover struct {
 	// waitsForTimeout disables cancelOnSilence.
 	waitsForTimeout bool
 	// wasSilent reports that errSilent ended the last attempt.
-	wasSilent    bool
+	wasSilent bool
+	// lackedQuorum reports that an attempt of this call got NO_QUORUM, so some replicas have probably failed.
+	lackedQuorum bool
 	failureCount int
 	// hasFailed marks the replicas of the current round. It is nil before the first failure.
 	hasFailed []bool
@@ -169,15 +171,28 @@ func (f *failover) selectNextReplica(ctx context.Context) bool {
 		f.hasFailed = make([]bool, replicaCount)
 		f.backoff.Reset()
 	}
-	if f.hasFailed[failedIndex] = true; f.failureCount%replicaCount == 0 {
+	f.hasFailed[failedIndex] = true
+	if f.skipSilentReplicas(); f.failureCount%replicaCount == 0 {
 		clear(f.hasFailed)
 		_ = f.backoff.Sleep(ctx) // The result reports the end of ctx.
+		f.skipSilentReplicas()
 	}
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		f.index, f.isAvoided = f.replicas.load.selectReplica(failedIndex+1, f.hasFailed, f.balancesLoad)
 		f.replicas.currentIndex.CompareAndSwap(failedIndex, f.index)
 	}
 	return ctx.Err() == nil
+}
+
+// skipSilentReplicas counts the other replicas that are known to be silent as failures of this round, after NO_QUORUM.
+// An election would otherwise end while the call waits for one of them.
+func (f *failover) skipSilentReplicas() {
+	for index, hasFailed := range f.hasFailed {
+		if f.lackedQuorum && !hasFailed && int64(index) != f.index && f.replicas.silence.isKnownSilent(int64(index)) {
+			f.hasFailed[index] = true
+			f.failureCount++
+		}
+	}
 }
 
 // retrier repeats a unary call until it succeeds, its error is not retryable, or retryTimeout has passed.
@@ -248,6 +263,7 @@ func (r retrier) waitsForTimeout(request connect.AnyRequest) bool {
 
 // recordError makes other calls avoid the current replica if it is the cause of err.
 func (f *failover) recordError(err error, reason apierror.Reason) {
+	f.lackedQuorum = f.lackedQuorum || reason == apierror.NoQuorum
 	if (isReplicaFailure(reason) && connect.CodeOf(err) != connect.CodeCanceled) || isMisconfiguration(err) {
 		f.replicas.load.recordFailure(f.index)
 	}
@@ -258,7 +274,7 @@ func (f *failover) sendAttempt(
 	ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration,
 ) (response connect.AnyResponse, wasSent bool, err error) {
 	delay := probeDelay
-	if f.wasSilent { // Hosts that fail together do not fail at the same instant.
+	if f.wasSilent || f.lackedQuorum { // Hosts that fail together do not fail at the same instant.
 		delay = 0
 	}
 	ctx, stopMonitoring := f.cancelOnSilence(f.bindContext(ctx), delay)

@@ -37,7 +37,9 @@ type silenceDetector struct {
 	httpClient *http.Client
 	// heardAt holds the time of each replica's last data, as a duration since processStartTime.
 	heardAt []*atomic.Int64
-	checks  singleflight.Group
+	// silentAt holds the start of the last round of probes that each replica did not answer, or nil.
+	silentAt []*atomic.Pointer[time.Time]
+	checks   singleflight.Group
 }
 
 var (
@@ -54,7 +56,7 @@ func (d *silenceDetector) addReplica(replicaURL *url.URL, hasDefaultDialer bool)
 		shared, _ := sharedHeardAt.LoadOrStore(replicaURL.String(), heardAt)
 		heardAt = shared.(*atomic.Int64)
 	}
-	d.heardAt = append(d.heardAt, heardAt)
+	d.heardAt, d.silentAt = append(d.heardAt, heardAt), append(d.silentAt, new(atomic.Pointer[time.Time]))
 }
 
 func (d *silenceDetector) recordData(index int64) {
@@ -63,6 +65,12 @@ func (d *silenceDetector) recordData(index int64) {
 
 func (d *silenceDetector) isHeardSince(index int64, cutoff time.Time) bool {
 	return time.Duration(d.heardAt[index].Load()) >= cutoff.Sub(processStartTime)
+}
+
+// isKnownSilent reports whether the replica at index has sent nothing since a round of probes within the last failurePenalty.
+func (d *silenceDetector) isKnownSilent(index int64) bool {
+	roundTime := d.silentAt[index].Load()
+	return roundTime != nil && time.Since(*roundTime) < failurePenalty && !d.isHeardSince(index, *roundTime)
 }
 
 // cancelOnSilence returns a copy of ctx that ends with errSilent if the current replica sends nothing for delay and then
@@ -124,6 +132,7 @@ func (s *replicaSet) probeReplicas(suspectIndex int64) (isSilent bool) {
 	}
 	for index := range int64(len(s.urls)) {
 		if !s.silence.isHeardSince(index, roundTime) {
+			s.silence.silentAt[index].Store(&roundTime)
 			s.load.recordFailure(index)
 		}
 	}

@@ -1,15 +1,20 @@
 package client
 
 import (
+	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -61,5 +66,56 @@ func TestTwoReplicasThatBecomeSilentInTurnDelayACallByUnderOneSecond(t *testing.
 			assert.Equal(t, expectedDelay, time.Since(startTime), "offset %v", offset)
 			time.Sleep(dialTimeout) // The probes must end inside the bubble.
 		})
+	}
+}
+
+// electingCluster is a transport whose replicas have no leader until electionTime. As real ones do, they hold a call
+// until refusalTime, and then refuse it with NO_QUORUM.
+type electingCluster struct {
+	silenceTimes
+	refusalTime, electionTime time.Time
+}
+
+func (c electingCluster) RoundTrip(request *http.Request) (*http.Response, error) {
+	if _, isSilent := c.silenceTimes[request.URL.Host]; !isSilent && request.URL.Path != "/readyz" {
+		if time.Sleep(time.Until(c.refusalTime)); time.Now().Before(c.electionTime) {
+			recorder := httptest.NewRecorder()
+			err := connect.NewErrorWriter().Write(recorder, request, connecterror.Encode(apierror.New(apierror.NoQuorum, "no leader")))
+			return recorder.Result(), err
+		}
+	}
+	return c.silenceTimes.RoundTrip(request)
+}
+
+// measureElectionDelay returns the duration of a call that starts at replica firstIndex of five, while two are silent.
+func measureElectionDelay(t *testing.T, firstIndex int, electionDelay time.Duration) (callDuration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var urls []string
+		for offset := range 5 {
+			urls = append(urls, fmt.Sprint("http://127.0.0.1:", 1+(firstIndex+offset)%5))
+		}
+		created, err := New(Config{ReplicaURLs: urls, DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true})
+		require.NoError(t, err)
+		startTime, replicas := time.Now(), created.replicas
+		transport := electingCluster{
+			silenceTimes{"127.0.0.1:2": startTime, "127.0.0.1:4": startTime}, startTime.Add(750 * time.Millisecond), startTime.Add(electionDelay),
+		}
+		replicas.httpClient.Transport, replicas.silence.httpClient.Transport = transport, transport
+
+		_, err = created.GetClaim(t.Context(), &bcrv1.GetClaimRequest{})
+		require.NoError(t, err)
+		callDuration = time.Since(startTime)
+		time.Sleep(dialTimeout) // The probes must end inside the bubble.
+	})
+	return callDuration
+}
+
+func TestCallAfterNoQuorumWaitsForSilentReplicasOnlyOnce(t *testing.T) {
+	const probedDelay = 750*time.Millisecond + probeDelay + probeTimeout
+	for firstIndex := range 5 {
+		for electionDelay := 800 * time.Millisecond; electionDelay <= 2*time.Second; electionDelay += 100 * time.Millisecond {
+			maxDuration := max(probedDelay+3*minBackoff, electionDelay+3*maxBackoff/2) // A backoff has up to 50% of jitter.
+			assert.LessOrEqual(t, measureElectionDelay(t, firstIndex, electionDelay), maxDuration, "first index %d, election after %v", firstIndex, electionDelay)
+		}
 	}
 }

@@ -32,6 +32,7 @@ func hasUnconfirmedVerdict(response connect.AnyResponse) bool {
 func (f *failover) findConfirmedResponse(
 	ctx context.Context, unconfirmed connect.AnyResponse, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration,
 ) connect.AnyResponse {
+	f.lackedQuorum = false // A skipped replica could start another round.
 	for (f.failureCount+1)%len(f.replicas.urls) != 0 && f.selectNextReplica(ctx) && !f.isAvoided {
 		if response, _, err := f.sendAttempt(ctx, next, request, timeout); err == nil && !hasUnconfirmedVerdict(response) {
 			return response

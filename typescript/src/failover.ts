@@ -56,9 +56,16 @@ export class FailoverTransport implements Transport {
     return this.#servers.current.url;
   }
 
-  /** Yields the attempts of one call, in rounds that try each server once, with a backoff after each round. */
-  async *#iterateAttempts(silenceMs: number, signal?: AbortSignal) {
+  /**
+   * Yields the attempts of one call, in rounds that try each server once, with a backoff after each round. While lacksQuorum
+   * returns true, the rounds skip the servers that are known to be silent. An election would otherwise end while the call waits for one.
+   */
+  async *#iterateAttempts(silenceMs: number, signal?: AbortSignal, lacksQuorum = () => false) {
     const triedServers = new Set<Server>();
+    const skipSilentServers = (lastServer: Server) => {
+      for (const silent of lacksQuorum() ? this.#servers.listKnownSilent() : [])
+        if (silent !== lastServer) triedServers.add(silent);
+    };
     let wasSilent = false;
     for (;;) {
       signal?.throwIfAborted();
@@ -67,7 +74,11 @@ export class FailoverTransport implements Transport {
       const attempt = new AbortController();
       const abortAttempt = () => attempt.abort();
       // Hosts that fail together do not fail at the same instant, so the next one is probed sooner.
-      const stopMonitoring = this.#servers.abortOnSilence(server, attempt, silenceMs - (wasSilent ? probeDelayMs : 0));
+      const stopMonitoring = this.#servers.abortOnSilence(
+        server,
+        attempt,
+        silenceMs - (wasSilent || lacksQuorum() ? probeDelayMs : 0),
+      );
       signal?.addEventListener("abort", abortAttempt);
       server.attemptCount++;
       try {
@@ -79,9 +90,11 @@ export class FailoverTransport implements Transport {
         stopMonitoring();
         abortAttempt();
       }
+      skipSilentServers(server);
       if (triedServers.size === this.#servers.size) {
         triedServers.clear();
         await sleepForBackoff();
+        skipSilentServers(server);
       }
     }
   }
@@ -109,7 +122,9 @@ export class FailoverTransport implements Transport {
     const refusingServers = new Set<Server>();
     // Only its own replica may be cut off from the attestors, so the rest of the round looks for a better response.
     let unconfirmed: UnaryResponse<Input, Output> | undefined;
-    for await (const { server, attempt, isAvoided, endsRound } of this.#iterateAttempts(probeDelayMs + uploadMs, signal)) {
+    let lackedQuorum = false;
+    const attempts = this.#iterateAttempts(probeDelayMs + uploadMs, signal, () => lackedQuorum && !unconfirmed);
+    for await (const { server, attempt, isAvoided, endsRound } of attempts) {
       if (unconfirmed && isAvoided) break;
       hasTriedAll ||= endsRound;
       // After any other failure the attempt keeps its timeout, so that a slow refusal does not become an unknown outcome.
@@ -131,6 +146,7 @@ export class FailoverTransport implements Transport {
         const isFinal = refusingServers.has(server) ? refusingServers.size === this.#servers.size : !failure.retryable;
         if (isFinal || failure.retryable || !lastFailure) lastFailure = failure;
         if (isFinal) break;
+        lackedQuorum ||= failure.reason === Reason.NO_QUORUM;
         if (failure.reason !== Reason.OVERLOADED) recordFailure(server);
         hasTimedOut = ConnectError.from(error).code === Code.DeadlineExceeded;
         if (hasTimedOut) timeoutMs *= timeoutGrowthFactor;

@@ -18,6 +18,8 @@ export interface Server {
   /** 0 unless the server has failed since its last answer. */
   avoidedUntil: number;
   heardAt: number;
+  /** The start of the last round of probes that the server did not answer. */
+  silentAt: number;
   /** The probe in progress, which all waiting attempts share. It resolves to true if the server is silent. */
   probe?: Promise<boolean>;
 }
@@ -48,6 +50,7 @@ export class ServerSet {
       attemptCount: 0,
       avoidedUntil: 0,
       heardAt: -Infinity,
+      silentAt: -Infinity,
     }));
     this.current = this.#servers[Math.floor(Math.random() * urls.length)];
   }
@@ -78,6 +81,12 @@ export class ServerSet {
     if (server.avoidedUntil > 0 && !isAvoided) recordFailure(server);
     if (excluded.has(this.current) || this.current.avoidedUntil > now) this.current = server;
     return { server, isAvoided };
+  }
+
+  /** Returns the servers that have sent nothing since a round of probes within the last failurePenaltyMs. */
+  listKnownSilent(): Server[] {
+    const now = performance.now();
+    return this.#servers.filter((server) => now - server.silentAt < failurePenaltyMs && server.heardAt < server.silentAt);
   }
 
   /** Aborts attempt if server sends nothing for delayMs and then fails a probe. The result stops the monitoring. */
@@ -113,8 +122,12 @@ export class ServerSet {
       return false;
     }
     await sleep(probeTimeoutMs);
-    if (isSilent(suspect)) this.#servers.filter(isSilent).forEach(recordFailure);
-    return isSilent(suspect);
+    if (!isSilent(suspect)) return false;
+    for (const server of this.#servers.filter(isSilent)) {
+      server.silentAt = roundTime;
+      recordFailure(server);
+    }
+    return true;
   }
 
   async #sendProbe(server: Server): Promise<void> {

@@ -142,6 +142,24 @@ test("a call skips every silent replica without a timeout", async () => {
   assert.equal(calledUrls.length, 2);
 });
 
+test("a call after NO_QUORUM waits for silent replicas only once", async () => {
+  const failurePenaltyMs = 2000;
+  const silentUrls = sevenUrls.slice(0, 3);
+  let refusalCount = 0;
+  let silentCallCount = 0;
+  const fetch = async (url, request) => {
+    const isProbe = url.endsWith("/readyz");
+    if (!silentUrls.some((silentUrl) => url.startsWith(silentUrl)))
+      return isProbe || ++refusalCount > 9 ? sendSuccess() : noQuorum();
+    if (!isProbe) silentCallCount++;
+    return withholdResponse(request);
+  };
+  const startTime = performance.now();
+  await new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 }).registry.getRegistry({});
+  const maxCallCount = 1 + Math.floor((performance.now() - startTime) / failurePenaltyMs);
+  assert.ok(silentCallCount <= maxCallCount, `${silentCallCount} calls to silent replicas, expected at most ${maxCallCount}`);
+});
+
 test("an unconfirmed verdict is read from the other replicas", async () => {
   const sendVerdict = (reason) => () =>
     new Response(toBinary(GetVerdictResponseSchema, create(GetVerdictResponseSchema, { verdict: { reason } })), sendSuccess());
