@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -68,6 +69,39 @@ func TestLabelsAgreeWithTheProductsMatcher(t *testing.T) {
 		require.Equal(t, expectedOmissions, omissions)
 	}
 	require.Len(t, truths, int(history.OmitsOnlyEvent)+1)
+}
+
+// A reused source directory has the live liquidations of earlier runs below its head.
+func TestLiveLiquidationOfAnEarlierRunCanBeForged(t *testing.T) {
+	const headHeight = 1999
+	config, err := workload.Load("../../../../workloads/smoke.json")
+	require.NoError(t, err)
+	useSmallClaims(config)
+	config.Mix = []workload.SizeClass{{Share: 1, MinMembers: 1, MaxMembers: 1, MemberSetCount: 1024}}
+	chain, err := NewPresetChain(config.Chain)
+	require.NoError(t, err)
+	chain, err = simulated.New(chain.Config(), ListLiveLiquidations(chain, 0, headHeight))
+	require.NoError(t, err)
+	corpus, err := ScanCorpus(t.Context(), chain, headHeight, 1)
+	require.NoError(t, err)
+	plan, err := New(t.Context(), corpus, config, Registry{ID: common.Hash{1}, SourceID: common.Hash{2}, Epoch: 1}, 1)
+	require.NoError(t, err)
+
+	forgedCount := 0
+	for index, planned := range plan.Claims {
+		if planned.Truth != history.Forged || planned.Subject != chain.Wallet(chain.Config().WalletCount+int(planned.LastMemberHeight)) {
+			continue
+		}
+		forgedCount++
+		statement := plan.buildStatement(index)
+		_, err := statement.VerifyMembers(plan.BuildClaimRequest(index).GetProvenMembers(), func(height uint64) (common.Hash, error) {
+			var block ledger.Block
+			err := chain.ReadBlock(height, &block)
+			return block.EventsRoot(), err
+		})
+		require.Equal(t, apierror.InvalidProof, apierror.ReasonOf(err))
+	}
+	require.Positive(t, forgedCount)
 }
 
 func TestSeedDeterminesScopesButNotIDs(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
@@ -98,7 +100,9 @@ func (p *partialProof) addGroup(group blockGroup, block *ledger.Block, tree *mer
 		if group.set.Truth == history.Forged && memberIndex == len(group.set.positions)/2 {
 			// The last data word is never the subject, and members_root covers the altered event. So only the
 			// inclusion proof shows the forgery.
-			member = member.Clone()
+			if member = member.Clone(); len(member.DataPrefix) == 0 {
+				member.SetData(make([]byte, common.HashLength)) // The live liquidations of an earlier run have no data.
+			}
 			member.DataPrefix[len(member.DataPrefix)-1] ^= 1
 		}
 		p.digest += history.DigestMember(memberIndex, &member)
