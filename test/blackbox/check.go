@@ -37,7 +37,7 @@ type checker struct {
 	bodies map[string][]byte
 	// attempts has the attempts of each write, by getWriteKey.
 	attempts map[string][]*operation
-	// upgradeTimes has the time at which each replica first reported its last release, if it reported another before.
+	// upgradeTimes has the time at which each replica first answered as a release after v0.3.0, if it answered as v0.3.0 before.
 	upgradeTimes map[int]time.Duration
 	// knownIndex is the highest commit index that any response had shown at each time.
 	knownIndex timeline[time.Duration, uint64]
@@ -89,7 +89,7 @@ func checkHistory(operations []*operation) (*report, error) {
 
 func (c *checker) indexOperations() {
 	var readings []*operation
-	versions := map[int]string{}
+	runsV030 := map[int]bool{}
 	for _, op := range c.operations {
 		c.coverage[describeOutcome(op)]++
 		c.coverage["protocol "+protocolNames[op.Protocol]]++
@@ -109,6 +109,11 @@ func (c *checker) indexOperations() {
 			c.requiresSweep = c.requiresSweep && response.GetSweepThreshold() > 0
 			c.checkpoints[response.GetCheckpoint().GetHeight()] = response.GetCheckpoint()
 			readings = append(readings, op)
+			// Every later release has a policy date. The version string does not suffice: all builds from source can have the same.
+			if response.GetPolicyDate() != "" && runsV030[op.Replica] {
+				c.upgradeTimes[op.Replica] = op.Start
+			}
+			runsV030[op.Replica] = response.GetPolicyDate() == ""
 		case *bcrv1.ListSeriesResponse:
 			for _, series := range response.GetSeries() {
 				c.seriesDefinitions[series.GetSeriesId()] = series.GetDefinition()
@@ -121,11 +126,6 @@ func (c *checker) indexOperations() {
 			}
 		case *bcrv1.GetBodyResponse:
 			c.bodies[op.Request.Message.(*bcrv1.GetBodyRequest).GetClaimId()] = response.GetBody()
-		case *bcrv1.GetReplicaStatusResponse:
-			if previous, ok := versions[op.Replica]; ok && previous != response.GetVersion() {
-				c.upgradeTimes[op.Replica] = op.Start
-			}
-			versions[op.Replica] = response.GetVersion()
 		case *bcrv1.SignerSet:
 			c.genesisSigners = response
 		}
@@ -136,6 +136,9 @@ func (c *checker) indexOperations() {
 		c.readingStarts = c.readingStarts.appendValue(op.getCommitIndex(), op.Start)
 	}
 }
+
+// isAnsweredByV030 reports whether op precedes the upgrade of its replica from v0.3.0.
+func (c *checker) isAnsweredByV030(op *operation) bool { return op.Start < c.upgradeTimes[op.Replica] }
 
 // getWriteKey identifies the claim, transfer or refutation that op attempts. It is empty for other requests.
 func getWriteKey(op *operation) string {

@@ -316,11 +316,11 @@ func (c *checker) applySettlement(index uint64, settlement *bcrv1.Settlement) {
 	c.coverage["settlement "+settlement.GetStatus().String()]++
 	bond, owner := claim.seal.GetClaim().GetBond(), claim.seal.GetClaim().GetAuthorization().GetAccount()
 	expected := &bcrv1.Settlement{
-		ClaimId: id, Status: settlement.GetStatus(), CommitIndex: index, ClockMs: settlement.GetClockMs(),
+		ClaimId: id, Status: statusFinal, CommitIndex: index, ClockMs: settlement.GetClockMs(),
 		Account: owner, ReturnedAmount: bond,
 	}
 	if settlement.GetStatus() == statusRefuted {
-		expected.ReturnedAmount, expected.PaidAmount, expected.BurnedAmount = 0, bond/2, bond-bond/2
+		expected.Status, expected.ReturnedAmount, expected.PaidAmount, expected.BurnedAmount = statusRefuted, 0, bond/2, bond-bond/2
 		expected.Payee, expected.Omission = settlement.GetPayee(), settlement.GetOmission()
 		c.changeFunds(index, settlement.GetPayee(), funds{available: expected.GetPaidAmount()})
 		c.applyOmission(index, claim, settlement.GetOmission().GetEvent())

@@ -45,6 +45,11 @@ func (c *checker) checkSeries(op *operation, series *bcrv1.Series) {
 	first, terms := series.GetDefinition().GetFirstHeight(), decodeFilter(encodeFilter(series.GetDefinition().GetFilter()))
 	tipEnd := convertToEndHeight(series.TipHeight, first)
 	uncovered := append(convertRanges(series.GetGaps()), heightRange{tipEnd, maxHeight})
+	if c.isAnsweredByV030(op) {
+		for _, height := range series.GetSkippedHeights() { //nolint:staticcheck // v0.3.0 lists a skipped block here, and not as a gap.
+			uncovered = append(uncovered, heightRange{height, height})
+		}
+	}
 	all := heightRange{first, maxHeight}
 	actual, expected := subtractRanges(all, uncovered), subtractRanges(all, findGaps(spans, all, terms...))
 	// A height may pass gaps, but no claim of an earlier stage.
@@ -73,7 +78,7 @@ func (c *checker) checkWalletHistory(op *operation, request *bcrv1.GetHistoryReq
 	}
 	expected := slices.DeleteFunc(c.chain.selectMatches(request.GetWallet(), e.terms, all), func(item *event) bool {
 		isComplete := slices.ContainsFunc(complete, func(heights heightRange) bool { return heights.from <= item.height && item.height <= heights.through })
-		if op.Start < c.upgradeTimes[op.Replica] && !slices.Contains(actual, item) { // v0.3.0 lists only the members of final claims.
+		if c.isAnsweredByV030(op) && !slices.Contains(actual, item) { // v0.3.0 lists only the members of final claims.
 			return !isComplete || c.mayBeConcealed(item)
 		}
 		return (!isComplete || c.mayBeConcealed(item)) && !c.isAnyProvenAt(request.GetWallet(), e.terms, []*event{item}, op.getCommitIndex())

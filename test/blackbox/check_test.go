@@ -306,6 +306,11 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 			"absent position called a member", ruleAbsenceProof,
 			refuseResponses[*bcrv1.GetAbsenceProofResponse](bcrv1.Reason_REASON_EVENT_IS_MEMBER, false),
 		},
+		{"settlement without a status", ruleBondSplit, editDecisions(func(kind *bcrv1.Decision_Settlement) {
+			if kind.Settlement.GetStatus() == statusFinal {
+				kind.Settlement.Status = bcrv1.ClaimStatus_CLAIM_STATUS_UNSPECIFIED
+			}
+		})},
 		{"altered body", ruleBodyRead, editResponses(func(response *bcrv1.GetBodyResponse) { flipLastBit(response.Body) })},
 		{"body never served", ruleReadEverywhere, refuseResponses[*bcrv1.GetBodyResponse](bcrv1.Reason_REASON_UNAVAILABLE, true)},
 		{"claim of another sequence", ruleClaimUnchanged, editRequests(func(request *bcrv1.GetClaimRequest) { request.Sequence *= 2 })},

@@ -131,6 +131,17 @@ func (s *scenario) pickNonEmptyScope() *bcrv1.Scope {
 	return s.buildScope(hexutil.Encode(picked.subject[:]), picked.term, other)
 }
 
+// pickBuiltinScope returns a wallet's scope under the built-in filter, with at most maxMemberCount events. pickMatch bounds
+// the events of one term only.
+func (s *scenario) pickBuiltinScope() *bcrv1.Scope {
+	if subject := s.pickMatch().subject; s.random.IntN(2) == 0 && canHoldSubject(firstDataSlot, subject[:]) {
+		if scope := s.buildScope(hexutil.Encode(subject[:]), s.chain.builtinTerms...); len(s.chain.selectEvents(scope)) <= maxMemberCount {
+			return scope
+		}
+	}
+	return s.buildScope(generateAddress(), s.chain.builtinTerms...)
+}
+
 // splitScope divides scope by heights or by terms. Two height ranges overlap, adjoin, or miss one block.
 func (s *scenario) splitScope(scope *bcrv1.Scope) []*bcrv1.Scope {
 	subject, terms := scope.GetSubject(), listTerms(scope.GetFilter())

@@ -153,11 +153,8 @@ func (s *scenario) runEmptyClaims(ctx context.Context) {
 // runBuiltinClaims claims a wallet's history under the built-in filter, in two parts. It repeats one verdict
 // request before and after each, which a stale cache would answer wrongly.
 func (s *scenario) runBuiltinClaims(ctx context.Context) {
-	wallet := generateAddress()
-	if subject := s.pickMatch().subject; s.random.IntN(2) == 0 && canHoldSubject(firstDataSlot, subject[:]) {
-		wallet = hexutil.Encode(subject[:])
-	}
-	whole := s.buildScope(wallet, s.chain.builtinTerms...)
+	whole := s.pickBuiltinScope()
+	wallet := whole.GetSubject()
 	policy := s.pickPolicy(nil, whole)
 	s.readVerdict(ctx, wallet, policy)
 	for _, scope := range s.splitScope(whole) {

@@ -14,15 +14,16 @@ import (
 // P3: each bond settles exactly once, returned or split with exactly one refuter, and the sum of all balances stays
 // constant. The accounting here is deliberately separate from that of the product's audit.
 
-// checkSettlements requires each sealed claim to have settled by the end of the run.
+// checkSettlements requires each sealed claim to have settled by the end of the run, and each settlement to be final or refuted.
 func (a *Analysis) checkSettlements(result *Result) {
 	for i := range a.Outcomes {
 		if outcome := &a.Outcomes[i]; outcome.Seal != nil && !a.Setup.AllowsOpenClaims {
 			result.checkCondition(outcome.Settlement != nil, "the bond of %+v never settled", &a.Claims[i])
 		}
-		if settlement := a.Outcomes[i].Settlement; settlement != nil {
-			result.checkCondition(settlement.Status == statusFinal || settlement.Status == statusRefuted,
-				"%+v settled with status %v", &a.Claims[i], settlement.Status)
+	}
+	for i := range a.Decisions {
+		if decision := &a.Decisions[i]; decision.Kind == history.Settlement {
+			result.checkCondition(decision.Status == statusFinal || decision.Status == statusRefuted, "%+v settles a claim with status %v", decision, decision.Status)
 		}
 	}
 }

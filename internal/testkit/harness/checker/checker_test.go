@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Indexes into the Decisions of newLegalHistory.
@@ -144,6 +145,21 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 			test.mutate(run)
 			require.Contains(t, listFailedChecks(run), test.check)
 		})
+	}
+}
+
+func TestSettlementWithUnspecifiedStatusIsRejected(t *testing.T) {
+	planned := newLegalHistory()
+	planned.Decisions[finalizationIndex].Status = statusAbsent
+	require.Contains(t, listFailedChecks(planned), "P3")
+
+	// No other check reads the status of a claim that the run did not plan.
+	for status, expected := range map[bcrv1.ClaimStatus][]string{statusFinal: nil, statusAbsent: {"P3"}, statusOpen: {"P3"}} {
+		run, foreignID := newLegalHistory(), common.Hash{9}
+		run.Decisions = append(run.Decisions,
+			history.Decision{Kind: history.Seal, CommitIndex: 70, ID: foreignID, Account: borrower, Counterparty: common.Address{6}, Amount: 1},
+			history.Decision{Kind: history.Settlement, CommitIndex: 71, ID: foreignID, Status: status, Account: borrower, Amount: 1})
+		require.Equal(t, expected, listFailedChecks(run), status)
 	}
 }
 
