@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,8 @@ type memoryCluster struct {
 	httpClient                *http.Client
 	// fileSystems[i] is the disk of the replica at urls[i].
 	fileSystems []vfs.FS
+	// failsStateReads[i] makes the reads of that replica's state tables fail with EIO.
+	failsStateReads [provision.DefaultReplicaCount]atomic.Bool
 }
 
 // runOnInjectedTime runs test in a synctest bubble. That needs a process of its own, because libraries keep channels and
@@ -83,7 +86,7 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 	c.stopReplica = make([]func(), len(replicas))
 	for index, replica := range replicas {
 		config := config
-		config.DataDirectory, config.FS = c.Layout.ReplicaDirectory(replica.ID), vfs.NewMem()
+		config.DataDirectory, config.FS = c.Layout.ReplicaDirectory(replica.ID), newUnreliableDisk(&c.failsStateReads[index])
 		c.fileSystems = append(c.fileSystems, config.FS)
 		c.startReplica = append(c.startReplica, func() {
 			c.stopReplica[index] = load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, node.Run(ctx, config)) })

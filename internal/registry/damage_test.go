@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
@@ -33,7 +34,7 @@ func writeSyncedState(t *testing.T, suffix string) (disk *vfs.MemFS, paths []str
 
 // readAndRepairState opens and reads the state as a replica would, and reports whether it was discarded.
 func readAndRepairState(t *testing.T, disk vfs.FS, afterOpen func()) (isDiscarded bool) {
-	store := registrytest.New(t, useFS(disk)).Store
+	store := registrytest.New(t, useFS(disk), func(config *registry.Config) { config.IsReplaceable = func() bool { return true } }).Store
 	if afterOpen(); store.WriteSnapshot(io.Discard) != nil {
 		require.NoError(t, store.Reopen())
 	}

@@ -2,6 +2,7 @@ package failstop
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"syscall"
@@ -10,7 +11,8 @@ import (
 )
 
 // IsUnreadable reports whether cause is an EIO from reading a file of fileSystem, and reading that file fails again. A bad
-// sector and a checksum error of the file system appear in this way, so the file is damaged.
+// sector and a checksum error of the file system appear in this way, but so does an outage of the disk,
+// so the only copy of any data must survive it.
 func IsUnreadable(fileSystem vfs.FS, cause error) bool {
 	failure, ok := errors.AsType[*fs.PathError](cause)
 	if !ok || failure.Op != "read" || !errors.Is(failure, syscall.EIO) {
@@ -23,4 +25,9 @@ func IsUnreadable(fileSystem vfs.FS, cause error) bool {
 	defer file.Close()
 	_, err = io.Copy(io.Discard, file)
 	return errors.Is(err, syscall.EIO)
+}
+
+// DescribeIrreplaceable returns the error for an unreadable file of directory that is kept, because it may become readable again.
+func DescribeIrreplaceable(directory string, cause error) error {
+	return fmt.Errorf("%w; the file is replaced only while the other replicas have a quorum; if the error is permanent, move %s away", cause, directory)
 }

@@ -88,12 +88,14 @@ type Config struct {
 	KnownMemberIDs []uint64
 	// IsGenesisUnverified is true if the genesis file may have been edited since the first start.
 	IsGenesisUnverified bool
-	FS                  vfs.FS
-	Directory           string
-	StateMachine        statemachine.StateMachine
-	Environment         Environment
-	ElectionTimeout     time.Duration
-	Limits              Limits
+	// IsReplaceable is that of raftlog.Config.
+	IsReplaceable   func() bool
+	FS              vfs.FS
+	Directory       string
+	StateMachine    statemachine.StateMachine
+	Environment     Environment
+	ElectionTimeout time.Duration
+	Limits          Limits
 	// Seed must differ between runs of one replica, because nonces and request identifiers derive from it.
 	Seed   uint64
 	Logger *slog.Logger

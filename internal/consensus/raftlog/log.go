@@ -41,6 +41,7 @@ type Log struct {
 	offsets []uint64        // offsets[i+1]-offsets[i] is the size of entries[i]
 	// membership lets the log name its voters without the state machine.
 	membership *pb.MembershipSnapshot
+	suffix     *Suffix
 
 	// What the records taken so far contain.
 	sequence           uint64

@@ -18,6 +18,9 @@ import (
 // lostSequenceGap exceeds the number of lost records, so that none hides a later one if it becomes readable again.
 const lostSequenceGap = 1 << 40
 
+// suffixSequenceGap replaces lostSequenceGap if the earlier records have a Suffix, so that a later Open finds it again.
+const suffixSequenceGap = 2 * lostSequenceGap
+
 // Config locates a log.
 type Config struct {
 	FS vfs.FS
@@ -25,11 +28,13 @@ type Config struct {
 	Directory string
 	// SegmentBytes is the size at which a new segment file starts.
 	SegmentBytes int
-	Logger       *slog.Logger
+	// IsReplaceable reports whether the other replicas can replace the log. Unless it does, a read error fails Open. It may be nil.
+	IsReplaceable func() bool
+	Logger        *slog.Logger
 }
 
 // Open reads a log without writing anything. An unreadable last record is dropped, and sets TailUncertain. A log that
-// has lost other records is returned without entries and not Complete, like that of an empty disk.
+// has lost other records is returned without entries and not Complete, like that of an empty disk, but may have a Suffix.
 func Open(config Config) (*Log, *Writer, error) {
 	names, err := config.FS.List(config.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -45,6 +50,9 @@ func Open(config Config) (*Log, *Writer, error) {
 		}
 		records, err := readSegment(config.FS, writer.getPath(file))
 		if file.isUnreadable = failstop.IsUnreadable(config.FS, err); file.isUnreadable {
+			if config.IsReplaceable == nil || !config.IsReplaceable() {
+				return nil, nil, failstop.DescribeIrreplaceable(config.Directory, err)
+			}
 			config.Logger.Error("a Raft log segment is unreadable", "error", err)
 			err = errTailLost
 		}
@@ -63,7 +71,6 @@ func Open(config Config) (*Log, *Writer, error) {
 	if isIntact {
 		writer.unconfirmed = replayed.last
 	} else {
-		log.sequence += lostSequenceGap
 		config.Logger.Error("the Raft log is corrupt and will be copied from a peer", "directory", config.Directory)
 	}
 	return log, writer, nil
@@ -94,11 +101,21 @@ type replay struct {
 	membership *pb.MembershipSnapshot
 	// isTailUncertain reports an unreadable record after last, and isTailLost more than a torn write explains.
 	isTailUncertain, isTailLost bool
+	// suffix precedes the last suffixSequenceGap. It is nil if a record after that gap is, or may have been, Complete.
+	suffix *Suffix
 }
 
 func (r *replay) addRecord(record *pb.Record) {
 	if record.GetSequence() <= r.last.GetSequence() {
 		return // The record was written again after a failure or a restart.
+	}
+	switch gap := record.GetSequence() - r.last.GetSequence() - 1; {
+	case record.GetComplete() || r.isTailLost || gap != 0 && gap != suffixSequenceGap:
+		r.suffix = nil
+	case gap == suffixSequenceGap:
+		r.suffix = r.buildSuffix()
+	case r.suffix != nil && r.isTailUncertain:
+		r.suffix.tailUncertain = true
 	}
 	// The subtraction wraps if the record starts above the known suffix, which then is useless as well.
 	replacedCount := r.last.GetLastIndex() - (record.GetLastIndex() - uint64(len(record.GetEntries())))
@@ -116,7 +133,15 @@ func (r *replay) buildLog() (log *Log, isIntact bool) {
 	base := EntryIDFromProto(r.last.GetBase())
 	retainedCount := r.last.GetLastIndex() - base.Index
 	if r.isTailLost || retainedCount > uint64(len(r.entries)) {
+		gap := uint64(lostSequenceGap)
+		if log.suffix = r.buildSuffix(); log.suffix != nil {
+			gap = suffixSequenceGap
+		}
+		log.sequence += gap
 		return log, false
+	}
+	if log.suffix = r.suffix; log.suffix != nil && r.isTailUncertain {
+		log.suffix.tailUncertain = true
 	}
 	log.Reset(base)
 	log.Append(EntriesFromProto(base.Index+1, r.entries[uint64(len(r.entries))-retainedCount:]))
@@ -127,4 +152,14 @@ func (r *replay) buildLog() (log *Log, isIntact bool) {
 		log.membership = r.membership
 	}
 	return log, true
+}
+
+// buildSuffix returns the known entries if they end a Complete log, or nil.
+func (r *replay) buildSuffix() *Suffix {
+	if r.isTailLost || !r.last.GetComplete() {
+		return nil
+	}
+	lastIndex := r.last.GetLastIndex()
+	entries := EntriesFromProto(lastIndex+1-uint64(len(r.entries)), r.entries)
+	return &Suffix{r.last.GetEpoch(), entries, lastIndex, r.isTailUncertain || r.last.GetTailUncertain()}
 }

@@ -235,14 +235,21 @@ func TestUnreadableSegmentIsReplaced(t *testing.T) {
 		}
 		return nil
 	}))
-	log, writer := openLog(t, failing)
+	config := newConfig(failing)
+	config.IsReplaceable = func() bool { return false }
+	_, _, err := Open(config)
+	require.ErrorIs(t, err, syscall.EIO)
+
+	config.IsReplaceable = func() bool { return true }
+	log, writer, err := Open(config)
+	require.NoError(t, err)
 	require.False(t, log.Complete)
 	require.NoError(t, writer.appendRecord(log.TakeRecord()))
 	reopened, _ := openLog(t, disk)
 	require.Equal(t, copyContent(log), copyContent(reopened), "a segment that is readable again must not hide later records")
 
 	require.NoError(t, writer.Write(log.TakeRecord()))
-	_, err := disk.Stat(firstSegmentPath)
+	_, err = disk.Stat(firstSegmentPath)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 

@@ -114,9 +114,29 @@ func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
 	p.log.Append(entries)
 	p.log.CommitIndex = max(p.log.CommitIndex, min(reply.GetCommitIndex(), last.Index))
 	p.log.RaiseTerm(last.Term, p.id)
-	if isComplete && p.phase == phaseCopyingCommitted {
+	switch {
+	case isComplete && p.isRefilling:
+		p.startAttempt()
+	case isComplete && p.phase == phaseCopyingCommitted:
 		p.startFence()
+	default:
+		p.continueCopy()
+	}
+}
+
+// refillLog takes the next step toward restoring p.suffix. Committed entries and snapshots of its epoch need no witnesses.
+func (p *Procedure) refillLog() {
+	if p.suffix == nil || p.suffix.Epoch != p.epoch || !p.repairState() {
 		return
 	}
-	p.continueCopy()
+	if p.log.RestoreSuffix(p.suffix) {
+		p.suffix = nil
+		p.startAttempt()
+		return
+	}
+	sources := p.selectSources().excludeReplies(func(reply *pb.ProbeReply) bool { return reply.GetCommitIndex() <= p.log.CommitIndex })
+	if source := sources.findCopySource(p.failureCounts); source != 0 {
+		p.isRefilling = true
+		p.startCopy(phaseCopyingCommitted, source)
+	}
 }

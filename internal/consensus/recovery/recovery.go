@@ -18,6 +18,9 @@
 // A log whose last record was unreadable may have lost an acknowledged entry, so it counts in steps 1 and 3 only if every
 // voter has replied. The floor then covers each entry of which a copy is left.
 //
+// A log that has lost an older record is no witness either. If too few others are, it copies the committed entries of any intact
+// log until they reach its own later ones, which makes it whole again.
+//
 // A state that cannot apply the log is repaired before step 2. The log counts for other replicas meanwhile.
 //
 // A Procedure is deterministic, never blocks and belongs to the goroutine that owns the log.
@@ -111,6 +114,8 @@ type Procedure struct {
 	// failureCounts holds the number of failed copies from each replica.
 	failureCounts map[uint64]int
 	fetchTimeout  time.Duration
+	// suffix is nil unless the log has lost an older record, and has not been refilled.
+	suffix *raftlog.Suffix
 	// isGenesisConfirmed is set by ConfirmGenesisFile.
 	isGenesisConfirmed bool
 	// isLogEpochConfirmed is set by ConfirmLogEpoch.
@@ -133,6 +138,8 @@ type attempt struct {
 	unanimityDeadline time.Duration
 	floor             raftlog.EntryID
 	copy              copyState
+	// isRefilling reports that the copy is for refillLog, and so does not rest on enough witnesses.
+	isRefilling bool
 	// needsGenesisConfirmation is true while a rebuild waits only for ConfirmGenesisFile.
 	needsGenesisConfirmation bool
 	// needsLogEpochConfirmation is true while a snapshot waits only for ConfirmLogEpoch.
@@ -143,6 +150,7 @@ type attempt struct {
 func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 	procedure := &Procedure{
 		id: id, log: log, host: host, addresses: map[uint64]string{}, latest: replies{}, failureCounts: map[uint64]int{}, fetchTimeout: fetchTimeout,
+		suffix: log.TakeSuffix(),
 	}
 	own := host.DescribeLog()
 	procedure.epoch = own.GetEpoch()
@@ -282,7 +290,11 @@ func (p *Procedure) evaluateProbes() {
 		return
 	}
 	witnesses := p.probed.selectComplete()
-	if !p.checkCoverage(p.probed, witnesses.findNewest(own)) || !p.repairState() {
+	if !p.checkCoverage(p.probed, witnesses.findNewest(own)) {
+		p.refillLog()
+		return
+	}
+	if !p.repairState() {
 		return
 	}
 	if source := witnesses.findCopySource(p.failureCounts); witnesses[source].GetCommitIndex() > p.log.CommitIndex {

@@ -70,9 +70,10 @@ type Config struct {
 	ID uint64
 	// InitialMembers lists the replicas of genesis. A replica that is added later passes the same list.
 	InitialMembers []Member
-	// KnownMemberIDs and IsGenesisUnverified are those of core.Config.
+	// KnownMemberIDs, IsGenesisUnverified and IsReplaceable are those of core.Config.
 	KnownMemberIDs      []uint64
 	IsGenesisUnverified bool
+	IsReplaceable       func() bool
 	FS                  vfs.FS
 	// Directory holds the Raft log.
 	Directory    string
@@ -121,6 +122,7 @@ func New(config Config) (*Replica, error) {
 		InitialMembers:      config.InitialMembers,
 		KnownMemberIDs:      config.KnownMemberIDs,
 		IsGenesisUnverified: config.IsGenesisUnverified,
+		IsReplaceable:       config.IsReplaceable,
 		FS:                  config.FS,
 		Directory:           config.Directory,
 		StateMachine:        config.StateMachine,

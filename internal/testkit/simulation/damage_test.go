@@ -20,15 +20,20 @@ func (h *host) restartWithEmptyState() {
 
 // damageLastRecord flips a bit in the last frame of a stopped replica's log.
 func (h *host) damageLastRecord() {
-	t := h.cluster.t
 	names, err := h.disk.log.List("/log")
-	require.NoError(t, err)
-	file, err := h.disk.log.OpenReadWrite("/log/"+slices.Max(names), vfs.WriteCategoryUnspecified)
+	require.NoError(h.cluster.t, err)
+	h.damageRecord(slices.Max(names), bytes.LastIndex)
+}
+
+// damageRecord flips a bit in the frame of a segment whose marker findMarker selects.
+func (h *host) damageRecord(segmentName string, findMarker func(data, marker []byte) int) {
+	t := h.cluster.t
+	file, err := h.disk.log.OpenReadWrite("/log/"+segmentName, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	data, err := io.ReadAll(file)
 	require.NoError(t, err)
 	marker := data[4:12]
-	data[bytes.LastIndex(data, marker)+len(marker)] ^= 1
+	data[findMarker(data, marker)+len(marker)] ^= 1
 	_, err = file.WriteAt(data, 0)
 	require.NoError(t, err)
 	require.NoError(t, file.Sync())
