@@ -79,6 +79,12 @@ func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
 	if err := cmp.Or(err, upstream.CompareWithRegistry(command.Context(), writer)); err != nil {
 		return err
 	}
+	if err := writer.CheckNotSuspended(writer.NextHeight() - 1); err != nil {
+		if !upstream.HasRegistry {
+			return fmt.Errorf("%w; only the registry can end a suspension: set --genesis (BCR_GENESIS)", err)
+		}
+		return err
+	}
 	coverage, err := writer.GetCoverage(command.Context())
 	if err != nil {
 		return err

@@ -18,14 +18,15 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// descriptorRegistry answers only GetRegistry, with a source descriptor.
+// descriptorRegistry answers only GetRegistry, with a source descriptor and an optional checkpoint.
 type descriptorRegistry struct {
 	bcrv1connect.UnimplementedRegistryServiceHandler
 	descriptor *bcrv1.SourceDescriptor
+	checkpoint *bcrv1.Checkpoint
 }
 
 func (r descriptorRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
-	return &bcrv1.GetRegistryResponse{Source: r.descriptor}, nil
+	return &bcrv1.GetRegistryResponse{Source: r.descriptor, Checkpoint: r.checkpoint}, nil
 }
 
 func startHTTP2Server(t *testing.T, handler http.Handler) (url string) {
@@ -54,4 +55,30 @@ func TestIndexTrustsTheDescriptorsAttestorsOnlyUntilTheRegistryRetiresThem(t *te
 	output, err = buildIndex()
 	require.Error(t, err, output)
 	require.Contains(t, output, "verify the source's checkpoint")
+}
+
+func TestIndexBuildFailsWhileTheIndexIsSuspended(t *testing.T) {
+	t.Parallel()
+	directory, indexDirectory := t.TempDir(), t.TempDir()
+	origin := sourcetest.Build(t, directory, sourcetest.NewChain(3))
+	sourceURL := startHTTP2Server(t, server.NewHandler(origin, httpserver.NewMetrics()))
+	buildIndex := func(committed *bcrv1.Checkpoint) (string, error) {
+		arguments := []string{"index", "build", "--data-dir", indexDirectory, "--source", sourceURL, "--descriptor", filepath.Join(directory, source.DescriptorFile)}
+		if committed != nil {
+			_, registry := bcrv1connect.NewRegistryServiceHandler(descriptorRegistry{descriptor: origin.GetIdentity().ToProto(origin.GetAttestors()), checkpoint: committed})
+			arguments = append(arguments, "--registry", startHTTP2Server(t, registry))
+		}
+		return runBinary(t.Context(), devnettest.BuildBinary(t), nil, arguments...)
+	}
+	attested := origin.GetCheckpoint().Checkpoint
+	conflicting := attested
+	conflicting.HeadersRoot[0] ^= 1
+	output, err := buildIndex(conflicting.ToProto())
+	require.Error(t, err, output)
+	require.Contains(t, output, "the index is suspended")
+	output, err = buildIndex(nil)
+	require.Error(t, err, output)
+	require.Contains(t, output, "set --genesis")
+	output, err = buildIndex(attested.ToProto())
+	require.NoError(t, err, output)
 }
