@@ -4,11 +4,13 @@ package policycheck
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
@@ -17,17 +19,18 @@ import (
 	"github.com/wuyan-lending/bcr/policy"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
-	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
 	blocksPerTask    = 1000
 	maxParallelTasks = 4
+	// indexTimeout bounds the index queries of one term.
+	indexTimeout = time.Minute
 )
 
 // Checker reads one source.
 type Checker struct {
-	Source bcrv1connect.SourceServiceClient
+	Source *client.SourceSet
 	Index  *remote.Client
 	// Identity and HeadHeight are what Source reports.
 	Identity   ledger.Source
@@ -74,11 +77,13 @@ func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *cliv1
 		return err
 	}
 	scope := claim.Scope{SourceID: c.Identity.ID, FromHeight: c.Identity.FirstHeight, ThroughHeight: c.HeadHeight, Filter: filter}
+	indexCtx, cancel := context.WithTimeout(ctx, indexTimeout)
+	defer cancel()
 	var results [1]index.CountResult
-	if c.Index.CountEvents(ctx, []claim.Scope{scope}, results[:]); results[0].Err != nil || results[0].Count == 0 {
+	if c.Index.CountEvents(indexCtx, []claim.Scope{scope}, results[:]); results[0].Err != nil || results[0].Count == 0 {
 		return results[0].Err
 	}
-	heights, err := c.Index.ListHeights(ctx, scope, index.Limit{EventCount: 1, Latest: true})
+	heights, err := c.Index.ListHeights(indexCtx, scope, index.Limit{EventCount: 1, Latest: true})
 	if len(heights) == 0 {
 		return err
 	}
@@ -97,7 +102,10 @@ func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *cliv1
 func (c Checker) scanBlocks(ctx context.Context, fromHeight, throughHeight uint64, visit func(*ledger.Block)) error {
 	var block ledger.Block
 	for fromHeight <= throughHeight {
-		response, err := c.Source.GetBlocks(ctx, &bcrv1.GetBlocksRequest{FromHeight: fromHeight, ThroughHeight: throughHeight})
+		request := &bcrv1.GetBlocksRequest{FromHeight: fromHeight, ThroughHeight: throughHeight}
+		response, _, err := client.CallSourcesWithTimeout(ctx, c.Source, throughHeight-fromHeight, func(ctx context.Context, source client.Source) (*bcrv1.GetBlocksResponse, error) {
+			return source.GetBlocks(ctx, request)
+		})
 		if err != nil {
 			return err
 		}
