@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -12,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // commitChain returns a registry that has committed chain, and another directory of its source that has no blocks.
@@ -76,4 +78,32 @@ func TestSourceOfAnAttestedForkServesNoBlock(t *testing.T) {
 	origin := sourcetest.Build(t, directory, newLongFork())
 	require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
 	requireServed(t, origin, 3, false)
+}
+
+func TestLaggingSourceServesItsCommittedBlocksAfterARotation(t *testing.T) {
+	for name, test := range map[string]struct {
+		editResponse func(*bcrv1.GetCheckpointResponse)
+		isServed     bool
+	}{
+		"committed": {func(*bcrv1.GetCheckpointResponse) {}, true},
+		"revoked":   {func(response *bcrv1.GetCheckpointResponse) { response.Revoked = true }, false},
+		"another chain": {func(response *bcrv1.GetCheckpointResponse) {
+			response.Checkpoint.Checkpoint.HeadersRoot = common.Hash{1}.Hex()
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry, directory := commitChain(t, sourcetest.NewChain(6))
+			origin := sourcetest.Build(t, directory, sourcetest.NewChain(3))
+			rotated := origin.GetAttestors()
+			rotated.Epoch++
+			registry.state.Source = origin.Headers.Source().ToProto(rotated)
+			require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
+			requireServed(t, origin, 2, false)
+
+			registry.earlier = &bcrv1.GetCheckpointResponse{Checkpoint: origin.GetCheckpoint().ToProto()}
+			test.editResponse(registry.earlier)
+			require.NoError(t, relayCheckpoint(t.Context(), origin, registry))
+			requireServed(t, origin, 2, test.isServed)
+		})
+	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -30,6 +31,7 @@ const (
 // Registry is the part of the registry's API that the relay calls.
 type Registry interface {
 	GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error)
+	GetCheckpoint(context.Context, *bcrv1.GetCheckpointRequest) (*bcrv1.GetCheckpointResponse, error)
 	SubmitCheckpoint(context.Context, *bcrv1.SubmitCheckpointRequest) (*bcrv1.SubmitCheckpointResponse, error)
 }
 
@@ -73,6 +75,9 @@ func relayCheckpoint(ctx context.Context, origin *source.Source, registry Regist
 	if err != nil {
 		return err
 	}
+	if chain != nil && chain.Committed != nil {
+		chain.Committed = selectComparableCheckpoint(ctx, origin, registry, chain)
+	}
 	if err := origin.SetRegistryChain(chain); err != nil {
 		return err
 	}
@@ -92,6 +97,23 @@ func relayCheckpoint(ctx context.Context, origin *source.Source, registry Regist
 	}
 	_, err = registry.SubmitCheckpoint(ctx, request)
 	return err
+}
+
+// selectComparableCheckpoint returns chain.Committed, unless the source lacks that height and its own checkpoint is of
+// retired attestors, which would suspend all its blocks. It then returns the source's checkpoint if that is committed too.
+func selectComparableCheckpoint(ctx context.Context, origin *source.Source, registry Registry, chain *index.RegistryChain) *ledger.Checkpoint {
+	bound := origin.Index.GetCheckpoint()
+	if bound == nil || bound.AttestorEpoch == chain.Attestors.Epoch || origin.Headers.CheckCovered(chain.Committed.Height) == nil {
+		return chain.Committed
+	}
+	response, err := registry.GetCheckpoint(ctx, &bcrv1.GetCheckpointRequest{AttestorEpoch: bound.AttestorEpoch, Height: bound.Height})
+	if err != nil || response.GetRevoked() {
+		return chain.Committed
+	}
+	if committed, err := ledger.CheckpointFromProto(response.GetCheckpoint().GetCheckpoint()); err != nil || committed != *bound {
+		return chain.Committed
+	}
+	return bound
 }
 
 func listKeepersAndWatchers(state *bcrv1.GetRegistryResponse) (accounts []common.Address) {

@@ -19,6 +19,8 @@ import (
 type recordingRegistry struct {
 	state       *bcrv1.GetRegistryResponse
 	submissions []*bcrv1.SubmitCheckpointRequest
+	// earlier is the answer to GetCheckpoint, or nil.
+	earlier *bcrv1.GetCheckpointResponse
 }
 
 // newRegistry returns a registry that has committed the current checkpoint of origin.
@@ -31,6 +33,13 @@ func newRegistry(origin *source.Source) *recordingRegistry {
 
 func (r *recordingRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
 	return r.state, nil
+}
+
+func (r *recordingRegistry) GetCheckpoint(context.Context, *bcrv1.GetCheckpointRequest) (*bcrv1.GetCheckpointResponse, error) {
+	if r.earlier == nil {
+		return nil, apierror.New(apierror.NotFound, "no such checkpoint is committed")
+	}
+	return r.earlier, nil
 }
 
 func (r *recordingRegistry) SubmitCheckpoint(_ context.Context, request *bcrv1.SubmitCheckpointRequest) (*bcrv1.SubmitCheckpointResponse, error) {
