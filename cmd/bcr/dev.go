@@ -20,7 +20,11 @@ import (
 
 func init() { registerCommand(newDevCommand) }
 
-const devSeriesTimeout = 20 * time.Second
+const (
+	// devIndexTimeout bounds the wait for a source that may never get a checkpoint, as when its attestors are down.
+	devIndexTimeout  = time.Minute
+	devSeriesTimeout = 20 * time.Second
+)
 
 const devInstructions = `
 sources:    %[7]s
@@ -99,6 +103,11 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 		return err
 	}
 	defer cluster.Close()
+	indexCtx, cancel := context.WithTimeout(command.Context(), devIndexTimeout)
+	defer cancel()
+	if err := cluster.WaitForSourceIndexes(indexCtx); err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "Claims cannot be prepared yet:", err)
+	}
 	seriesCtx, cancel := context.WithTimeout(command.Context(), devSeriesTimeout)
 	defer cancel()
 	if err = cluster.WaitForSeries(seriesCtx); err == nil && len(cluster.Keepers) > 0 {

@@ -115,3 +115,17 @@ func TestKilledDevLeavesNoProcess(t *testing.T) {
 	require.Error(t, dev.Wait())
 	require.Eventually(t, func() bool { return countProcesses(directory) == 0 }, 20*time.Second, 50*time.Millisecond)
 }
+
+func TestDevIsReadyOnlyOnceItsSourceHasAnIndex(t *testing.T) {
+	layout, arguments := provision.Layout(t.TempDir()), []string{"--keepers=0", "--source-arg=--blocks=30000"}
+	dev, _ := startDev(t, string(layout), arguments...)
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+	require.NoError(t, os.RemoveAll(filepath.Join(layout.SourceDirectory(), "index")))
+
+	dev, suggestions := startDev(t, string(layout), arguments...)
+	exports := slices.DeleteFunc(suggestions, func(command string) bool { return !strings.HasPrefix(command, "export ") })
+	runShell(t, append(exports, "bcr index download $BCR_SOURCE --data-dir "+t.TempDir()))
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+}

@@ -45,6 +45,16 @@ func (c *Cluster) waitForSources(ctx context.Context, urls ...string) error {
 	return nil
 }
 
+// WaitForSourceIndexes waits until every source has a checkpoint, which it publishes only once its index covers it.
+func (c *Cluster) WaitForSourceIndexes(ctx context.Context) error {
+	for _, url := range c.SourceURLs {
+		if _, err := waitForSourceCheckpoint(ctx, url, c.CheckServersRunning); err != nil {
+			return fmt.Errorf("wait for the index of the source at %s: %w", url, err)
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) waitForReplica(ctx context.Context, replica *Replica) error {
 	var checkpoint *bcrv1.Checkpoint
 	return pollUntilSuccess(ctx, c.CheckServersRunning, func(ctx context.Context) error {
