@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// bookWorkerCount is the number of wallets that ClaimBook has in progress.
+	// bookWorkerCount is the most wallets that ClaimBook has in progress.
 	bookWorkerCount = 2048
 	// maxBookSourceCalls is below the number of calls that a source admits from one host.
 	maxBookSourceCalls = 96
@@ -28,6 +28,7 @@ func (a *Account) ClaimBook(
 ) error {
 	source = &SourceSet{sources: AsSourceSet(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
+	window := newBookWindow(a.client.config.AttemptTimeout)
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)
 	for workerIndex := range min(bookWorkerCount, len(wallets)) {
@@ -36,9 +37,10 @@ func (a *Account) ClaimBook(
 			ctx = WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs))
 		}
 		group.Go(func() error {
-			for untilFailure.Err() == nil {
+			for release := window.acquireSlot(untilFailure); release != nil; release = window.acquireSlot(untilFailure) {
 				index := int(startedCount.Add(1)) - 1
 				if index >= len(wallets) {
+					release()
 					return nil
 				}
 				history.Wallet = wallets[index]
@@ -46,6 +48,7 @@ func (a *Account) ClaimBook(
 				if err := report(history.Wallet, seals, err); err != nil {
 					return err
 				}
+				release()
 			}
 			return ctx.Err()
 		})

@@ -105,8 +105,9 @@ export async function findGaps(client: Client, account: string, terms: ClaimTerm
   const getGaps = (target: Policy["target"]) =>
     client.registry.getGaps({ wallet, account, policy: { ...policy, target }, maxAgeMs });
   const renewalAgeMs = getMaximum((terms.policy.maxAgeMs || defaultMaxAgeMs) / 2n, terms.windowMs);
-  const [gaps, overdueGaps, openClaims] = await Promise.all([
-    getGaps({ case: "throughHeight", value: headHeight }),
+  // The other reads must include every seal that this one does, or the gap after a new claim would look overdue.
+  const gaps = await getGaps({ case: "throughHeight", value: headHeight });
+  const [overdueGaps, openClaims] = await Promise.all([
     getGaps({ case: "throughTimestamp", value: getMaximum(getUnixTime() - renewalAgeMs / 1000n, 1n) }),
     listTimelyClaims(client, state, wallet, { account, windowMs: terms.windowMs, maxAgeMs }),
   ]);

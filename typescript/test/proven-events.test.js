@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Account, getBuiltinPolicy, Reason, RegistryError } from "../dist/index.js";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { Account, getBuiltinPolicy, Reason, RegistryError, VerdictReason } from "../dist/index.js";
 
 const address = `0x${"11".repeat(20)}`;
 const hash = `0x${"22".repeat(32)}`;
@@ -41,6 +42,19 @@ function createFixture() {
   const account = new Account({ registry, listClaims: async () => [] }, { address, signTypedData: async () => "0x00" });
   return { fake, account };
 }
+
+test("a seal by another device between the reads of a plan adds no claim on the newest blocks", async () => {
+  const { account } = createFixture();
+  let isSealed = false;
+  account.client.getVerdict = async () => ({ reason: VerdictReason.HISTORY_OPEN });
+  account.client.registry.getGaps = async ({ policy: { target } }) => {
+    const isForHead = target.case === "throughHeight";
+    if (isForHead) await yieldToEventLoop();
+    isSealed ||= isForHead;
+    return { ranges: isSealed && !isForHead ? [] : [{ fromHeight: isSealed ? 7n : 0n, throughHeight: 9n }], provenPositions: [] };
+  };
+  assert.deepEqual((await account.planClaims(emptySource, { policy })).claims, []);
+});
 
 async function storeClaimThatOmitsHeldEvent() {
   const { fake, account } = createFixture();
