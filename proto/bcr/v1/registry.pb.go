@@ -3700,7 +3700,7 @@ type GetHistoryResponse struct {
 	LastTimestamp  uint64 `protobuf:"varint,5,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	// The heights that final claims cover for every term, with the policy's bond and window. The history has every matching
 	// event at these heights, and only the proven ones at others. Ascending and not adjacent. Of more than 1,024 ranges, it has
-	// the longest.
+	// the longest. It is empty on the last page if an event was proven after an earlier page had passed its position.
 	CompleteRanges []*HeightRange `protobuf:"bytes,6,rep,name=complete_ranges,json=completeRanges,proto3" json:"complete_ranges,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,7,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
@@ -3813,7 +3813,7 @@ type StreamVerdictsRequest struct {
 	// advances only if max_age_ms is set.
 	Policy *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Empty, or for each wallet the cursor of the last change that you processed, or 0. The stream starts with the current
-	// verdict on each wallet for which that is outdated.
+	// verdict on each wallet for which that is outdated. Unless the cursor is 0, the proven events since it precede that verdict.
 	Cursors       []uint64 `protobuf:"varint,3,rep,packed,name=cursors,proto3" json:"cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
