@@ -9,8 +9,12 @@ import (
 )
 
 // CheckSegments finds the segments that were deleted or truncated. If there is a new one, the cursor reverts to 0 in a new
-// generation, and Has reports only those of its bodies that it can read.
+// generation, and Has reports only those of its bodies that it can read. It also indexes the records that have become readable.
 func (s *Store) CheckSegments() error {
+	return errors.Join(s.replayUnreadableSegments(), s.findTruncatedSegments())
+}
+
+func (s *Store) findTruncatedSegments() error {
 	ends := map[segmentNumber]int64{}
 	s.recoveryMutex.RLock()
 	err := s.index.scanPrefix(endKeyPrefix, func(key, value []byte) {

@@ -1,6 +1,7 @@
 package bodystore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -60,6 +61,9 @@ func (s *Store) collectOldestSegment(appliedIndex uint64, isSealed SealedFunc) (
 		return usage, err
 	}
 	usage.segment = segment
+	if hasReadError, err := s.index.hasReadError(segment); err != nil || hasReadError {
+		return usage, cmp.Or(err, ErrCorrupt) // replayUnreadableSegment queues it again.
+	}
 	file, err := s.config.FS.Open(s.getSegmentPath(segment))
 	if err != nil {
 		return usage, err
@@ -83,10 +87,14 @@ func (s *Store) collectOldestSegment(appliedIndex uint64, isSealed SealedFunc) (
 func (s *Store) deleteIfOrphan(claimID common.Hash, record location, isSealed SealedFunc) (isLive bool, err error) {
 	s.locationMutex.Lock()
 	defer s.locationMutex.Unlock()
-	if newest, err := s.index.findBody(claimID); err != nil || newest != record {
+	newest, err := s.index.findBody(claimID)
+	if err != nil || newest != record && newest.Segment != 0 {
 		return false, err
 	}
-	if isLive, err = isSealed(claimID); err != nil || isLive {
+	if isLive, err = isSealed(claimID); isLive && newest.Segment == 0 {
+		err = s.indexRecord(claimID, record) // It may be the only copy.
+	}
+	if err != nil || isLive {
 		return isLive, err
 	}
 	return false, s.index.writeUpdates(indexUpdate{key: encodeBodyKey(claimID)})

@@ -43,3 +43,41 @@ func TestUnreadableIndexIsRebuilt(t *testing.T) {
 	store.openFiles(failReads(disk, disk.PathJoin(store.index.directory, manifest)))
 	store.requireRange(0, 25)
 }
+
+func TestBodiesReturnOnceTheirSegmentIsReadableAgain(t *testing.T) {
+	for _, collectsMeanwhile := range []bool{false, true} {
+		for _, failingOffset := range []int64{0, recordHeaderBytes} { // A header, and a body.
+			disk, isFailing := vfs.NewMem(), true
+			store := openStore(t, disk)
+			store.putRange(0, 25, 1)
+			require.NoError(t, store.Close())
+			require.NoError(t, disk.RemoveAll(store.index.directory))
+			store.openFiles(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isInRecord := operation.Offset%(recordHeaderBytes+testBodyBytes) == failingOffset
+				if operation.Kind == errorfs.OpFileReadAt && operation.Path == "/data/bodies/00000001.bodies" && isInRecord && isFailing {
+					return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+				}
+				return nil
+			})))
+			if collectsMeanwhile {
+				store.deleteOrphansFrom(5, 2)
+				require.NoError(t, store.CheckSegments())
+			}
+			isFailing = false
+			store.deleteOrphansFrom(5, 2)
+			require.NoError(t, store.CheckSegments())
+			store.deleteOrphansFrom(5, 2)
+			store.requireRange(0, 5)
+			store.requireError(5, ErrNotFound)
+		}
+	}
+}
+
+func TestOrphanCollectionKeepsSealedRecordThatTheIndexLacks(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openStore(t, disk)
+	store.putRange(0, 25, 1)
+	require.NoError(t, store.index.writeUpdates(indexUpdate{key: encodeBodyKey(makeClaimID(0))}))
+	store.deleteOrphansFrom(1, 2)
+	store.requireRange(0, 1)
+}

@@ -241,8 +241,18 @@ func (w *writer) replayCurrentSegment() error {
 		return err
 	}
 	var updates []indexUpdate
+	hasReadError, err := w.store.index.hasReadError(segment)
+	if err != nil {
+		return err
+	}
+	recordReadError := func(cause error) {
+		if errors.Is(cause, syscall.EIO) && !hasReadError {
+			updates, hasReadError = append(updates, indexUpdate{segment.encodeKey(readErrorKeyPrefix), w.progress.End.Offset}), true
+		}
+	}
 	err = scanRecords(file, w.progress.End.Offset, func(offset int64, header recordHeader) error {
-		if _, err := readBody(file, offset, header); err == nil {
+		_, err := readBody(file, offset, header)
+		if recordReadError(err); err == nil {
 			updates = append(updates, indexUpdate{encodeBodyKey(header.claimID), location{segment, offset}},
 				indexUpdate{segment.encodeKey(endKeyPrefix), offset + header.recordBytes()})
 		}
@@ -250,7 +260,7 @@ func (w *writer) replayCurrentSegment() error {
 		w.progress.End.Offset = offset + header.recordBytes()
 		return nil
 	})
-	if errors.Is(err, ErrCorrupt) {
+	if recordReadError(err); errors.Is(err, ErrCorrupt) {
 		w.store.config.Logger.Warn("ignoring the rest of a body segment", "segment", segment, "error", err)
 	} else if err != nil {
 		return err
