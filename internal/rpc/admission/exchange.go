@@ -279,7 +279,7 @@ func (e *exchange) startWriteTimeout() {
 	if abort == nil {
 		abort = e.abortWrite
 	}
-	e.memory.setAbort(abort, true)
+	e.memory.startWrite(abort)
 }
 
 func (e *exchange) close() {

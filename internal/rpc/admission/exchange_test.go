@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -111,4 +114,39 @@ func TestUploadThatIsRevokedAfterItsLastReadClosesItsConnection(t *testing.T) {
 	})
 	require.ErrorIs(t, revoked.serveRequest(httptest.NewRequest(http.MethodPost, "/", body), false, echoBody), errStalled)
 	require.Equal(t, "close", response.Header().Get("Connection"))
+}
+
+// steppedReader is a ResponseWriter whose client reads 128 KiB/s, and opens its receive window by 144 KiB at a time.
+type steppedReader struct {
+	discardedResponse
+	writtenBytes int
+	wasAborted   atomic.Bool
+}
+
+func (r *steppedReader) Write(data []byte) (int, error) {
+	const stepBytes = 144 * kib
+	if r.writtenBytes += len(data); r.writtenBytes%stepBytes == 0 {
+		time.Sleep(stepBytes * time.Second / (128 * kib))
+	}
+	return len(data), nil
+}
+
+func (r *steppedReader) SetWriteDeadline(time.Time) error {
+	r.wasAborted.Store(true)
+	return nil
+}
+
+func TestReaderAtTheMinimumRateIsNotAbortedInAFullClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, memory := new(steppedReader), newResource(mib)
+		download := &exchange{ResponseWriter: reader, class: &class{limits: defaultUnary}, memory: memory.openLease(newHost(1))}
+		var writing sync.WaitGroup
+		defer writing.Wait()
+		writing.Go(func() { _, _ = download.Write(make([]byte, mib)) })
+		for range 100 {
+			time.Sleep(50 * time.Millisecond)
+			require.False(t, memory.openLease(newHost(1)).acquireAmount(kib))
+		}
+		require.False(t, reader.wasAborted.Load())
+	})
 }

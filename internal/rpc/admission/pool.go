@@ -43,14 +43,14 @@ func (r resource) openLease(owner principal) *lease {
 //
 // At its limit, a principal revokes leases that wait for their client: stalled ones, and those of a principal that holds more.
 // Other leases end by themselves, and their principal then gets no new one. A guaranteed share protects only leases whose
-// client makes progress: a principal within its own share also revokes the stalled leases of any other.
+// client makes progress: a principal within its own share also revokes those of any other that has stopped sending.
 type pool struct {
 	mutex          sync.Mutex
 	capacity, used int
 	holders        map[principal]*holding
 	// borrowers are the holders that exceed their guaranteed share, so there are about shareCount at most.
 	borrowers map[*holding]struct{}
-	// waiting holds a clientWait for each revocable lease that waits for its client, oldest first.
+	// waiting holds a clientWait for each revocable lease that waits for its client to send, oldest first.
 	waiting list.List
 	// lastShedTime is when a principal within its guaranteed share was last refused.
 	lastShedTime time.Time
@@ -77,6 +77,8 @@ type lease struct {
 	abort      func()
 	waitStart  time.Time
 	stallTimer *time.Timer
+	// isWriting means that the wait is for the client to read.
+	isWriting bool
 	// waitElement is the lease's element of pool.waiting, or nil.
 	waitElement *list.Element
 }
@@ -176,7 +178,7 @@ func (p *pool) findVictim(minRemaining int) (victim *lease) {
 	for borrower := range p.borrowers {
 		switch oldest := borrower.getOldestRevocable(); {
 		case oldest == nil:
-		case oldest.hasWaited(contendedStallTimeout):
+		case oldest.isWriting && oldest.hasWaited(contendedWriteTimeout), !oldest.isWriting && oldest.hasWaited(contendedStallTimeout):
 			return oldest
 		case borrower.used-oldest.amount >= minRemaining:
 			victim, minRemaining = oldest, borrower.used-oldest.amount
@@ -223,6 +225,18 @@ func (l *lease) addLocked(amount int) {
 func (l *lease) setAbort(abort func(), isWaiting bool) bool {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
+	return l.setAbortLocked(abort, isWaiting)
+}
+
+// startWrite is setAbort for a wait until the client reads. Only a borrower loses such a lease before stallTimeout.
+func (l *lease) startWrite(abort func()) {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	l.isWriting = l.setAbortLocked(abort, true)
+	l.setWaitingLocked(false)
+}
+
+func (l *lease) setAbortLocked(abort func(), isWaiting bool) bool {
 	l.clearAbort()
 	if abort == nil || l.isRevoked {
 		return !l.isRevoked
@@ -261,7 +275,7 @@ func (l *lease) clearAbort() {
 	if l.stallTimer != nil {
 		l.stallTimer.Stop()
 	}
-	l.element, l.abort, l.waitStart, l.stallTimer = nil, nil, time.Time{}, nil
+	l.element, l.abort, l.waitStart, l.stallTimer, l.isWriting = nil, nil, time.Time{}, nil, false
 }
 
 func (l *lease) revokeIfStalled() {

@@ -49,6 +49,9 @@ const (
 	// A client must send or receive progressBytes within stallTimeout, or within contendedStallTimeout if another request
 	// needs its capacity. The latter must outlast TCP retransmissions, or a congested link completes no upload.
 	progressBytes, stallTimeout, contendedStallTimeout = 16 * kib, 5 * time.Second, time.Second
+	// contendedWriteTimeout replaces contendedStallTimeout for a response. A reader's kernel opens its receive window in steps of
+	// 128 KiB by default, so a client that reads at the minimum of 128 KiB/s shows no progress for a second at a time.
+	contendedWriteTimeout = 2 * contendedStallTimeout
 	// timeSlice is how long a long task keeps its worker from the tasks that wait.
 	timeSlice = 2 * time.Millisecond
 	// maxConcurrentClaims carries 4,000 claims a second through a commit of 250 ms, and queues about as long on a saturated
