@@ -119,3 +119,26 @@ func TestCallAfterNoQuorumWaitsForSilentReplicasOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// Expected to fail: a call is answered within 1 s if three hosts of seven fail. Each one fails after it has answered the
+// probes that found the previous one silent.
+func TestKnownIssueThreeHostsThatFailInTurnDelayACall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var urls []string
+		for port := 1; port <= 7; port++ {
+			urls = append(urls, fmt.Sprint("http://127.0.0.1:", port))
+		}
+		created, err := New(Config{ReplicaURLs: urls, DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true})
+		require.NoError(t, err)
+		startTime, replicas := time.Now(), created.replicas
+		transport := silenceTimes{
+			"127.0.0.1:1": startTime, "127.0.0.1:2": startTime.Add(400 * time.Millisecond), "127.0.0.1:3": startTime.Add(800 * time.Millisecond),
+		}
+		replicas.httpClient.Transport, replicas.silence.httpClient.Transport = transport, transport
+
+		_, err = created.GetClaim(t.Context(), &bcrv1.GetClaimRequest{})
+		require.NoError(t, err)
+		require.Greater(t, time.Since(startTime), time.Second)
+		time.Sleep(dialTimeout) // The probes must end inside the bubble.
+	})
+}

@@ -41,7 +41,7 @@ start. That leaves 10 operations and takes 0.14 ms. A model that did not write t
 - The check is exactly as strict if a claim never returns to a state. Old and new agreed on all of 197,411 random histories of a
   claim, 47,427 of them illegal. `TestPorcupineDecidesManyConcurrentEqualReads` times out on the old code.
 - One exception: a settlement in the feed with status `UNSPECIFIED` returns the model to "absent". The new check accepted 50 of 14,276
-  such histories that the old one rejected. Other P5 checks rejected all four directed cases. No check rejects that status by itself.
+  such histories that the old one rejected. Other P5 checks rejected all four directed cases. P3 now [rejects that status](bug-k35-settlement-without-status-passes-checks.md) by itself.
 
 ## Planted bugs
 

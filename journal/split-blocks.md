@@ -56,5 +56,5 @@ A cluster of v0.3.0 that had skipped a block of 2,500 liquidations was restarted
 The test with 20 blocks failed twice while other packages' race runs saturated the machine. In the second failure, the surviving keeper claimed 11 blocks in 13 s, while one
 arrived each second. It fell over 10 s behind, and 352,001 wallets were `UNKNOWN` with `TAIL_UNCLAIMED`, as P6 requires. No alert was lost. The registry at least twice refused the short last claim
 of an outdated range, and the keeper then counted again; the time that this cost was not measured. The test's limits and load are unchanged, and CI now runs it alone under the race detector.
-So "no interruption" holds only while a keeper has the processor time for the chain's event rate.
-That keeper was a normal build, and its lack of processor time is inferred, not measured. A second model judged the test as strict as before.
+So "no interruption" holds only while there is the processor time for the chain's event rate.
+A [later measurement](bug-k2-slowly-claimed-block-ends-clean.md) showed that the replicas lacked that time, and not the keeper. A second model judged the test as strict as before.
