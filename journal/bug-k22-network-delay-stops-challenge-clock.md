@@ -19,7 +19,9 @@ docs/replication.md described it. It has no reproduction script.
 In the simulation, five replicas with a delay of 200, 300 or 400 ms each keep a clock rate of 99% or more. At 500 ms and the default election timeout, the followers refuse
 requests with `RECOVERING`, so the clock has to stop.
 
+On real processes, a harness run of 50 s with round trips of 400 ms for 22 s, and of 600 ms for 17 s, had a clock rate of 65% and no violation.
+
 **Cost.** The definition of an accepting quorum in P2 now includes a steady latency of up to 2.5 s, which is below the 3 s of a client's attempt. Above a latency of 100 ms, windows are longer by the excess.
-The clock stops for about 5 s after a large rise. No format changes.
+The clock stops for about 5 s after a large rise, and loses each fall of a latency above 100 ms. No format changes.
 
 **Rejected.** A higher fixed bound would count longer outages on every network.

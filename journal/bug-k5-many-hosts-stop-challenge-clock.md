@@ -9,7 +9,7 @@
 without sending a body, and could fill the listener with idle connections too. The replica then refused refuters, and the clock must not count that time.
 
 **Fix.** A refutation is charged as its body arrives. In a full pool, a host within its share revokes the request, connection or HTTP/2 stream of any host that has waited
-longest for its client, if that is 1 s or more. If there is none, the refusal still stops the clock. So does a refusal in the middle of a body, which did not count before.
+longest for its client to send, if that is 1 s or more. If there is none, the refusal still stops the clock. So does a refusal in the middle of a body, which did not count before.
 The reproduction now gives 98%.
 
 **Tests.** `TestAnnouncedBodiesOfManyHostsTakeNoRefutationCapacity`, `TestRefuterRevokesStalledRequestsOfHostsWithinTheirShare`,

@@ -10,6 +10,21 @@ runs were not repeated unless their record says so. None has a reproduction scri
 | A leader kill at 12,000 claims a second or more | A seal took 12 s, and two runs took 100 and 240 s longer | [A later attempt](bug-k11-stalls-after-leader-kill.md) had such seals only above capacity |
 | Load above capacity | Refused claims wait behind newer ones, and seals take 20 to 53 s | [apply-thread.md](apply-thread.md) |
 | Quorum loss with pauses, power losses or slow uploads | `NO_QUORUM` after 3 to 14.5 s instead of 750 ms. In a later check, all but one of 1,027 slow refusals overlapped a fault of that replica or of the client's network. | [history-checker.md](history-checker.md) |
-| Reading at 128 to 200 kB/s from an overloaded replica | 2 of 10 readers were aborted. A queued last upload attempt also does not fail over. | [admission.md](admission.md) |
+| A last upload attempt is queued | It does not fail over, and waits for up to 30 s | [admission.md](admission.md) |
 | A load average of 200 to 350 | The challenge clock gained up to 752 ms, against a check of 500 ms. No window was short. | [independent-check.md](independent-check.md) |
 | Three of seven replicas cut off, and an overload from one address | Afterwards most requests still got no answer, once. The load generator was itself late. | |
+
+## Attempts to repeat the overloads
+
+Each is one run of real processes, with the cluster and its load on 4 cores.
+
+| Case | Run | Result |
+|---|---|---|
+| No recovery from an overload | Three of seven replicas paused. For 15 s, 4,000 senders on one address resent claims with a deadline of 300 ms, and 32,641 attempts failed. | Not reproduced. A claim was sealed 16 ms after the load ended, and the next 100 took at most 8 ms each. |
+| Late `NO_QUORUM` | A fourth replica paused after that, and the workload `quorum-loss` | Not reproduced: at most 753 and 765 ms. Slow uploads were not tried. |
+| Refused claims wait behind newer ones | 9,000 and 22,000 empty claims offered a second | The slowest seals took 9 and 23 s, but no claim was refused, and all were sealed. So that was a backlog, and not this case. A replica still keeps no position for a refused small claim. |
+| The same, for large claims | 200 senders on one host, and six quorum losses | Reproduced and [fixed](bug-repeated-quorum-loss-blocks-large-claims.md) |
+| Steady readers are aborted | A bare socket | [Explained and fixed](bug-k25-steady-reader-aborted.md) |
+
+Request headers, and the calls inside a `Multiplex` request, are parsed without an admission worker. One host sent 3,000 header fields, or 61 KB of calls, in each request, on
+3,000 connections to each of three replicas. In 30 s the clock lost 1.6 and 0.1 s, no election followed, and every read of another host succeeded. Nothing was changed.
