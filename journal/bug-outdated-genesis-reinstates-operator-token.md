@@ -13,4 +13,7 @@ With a retired hash in its genesis file, a replica serves clients but refuses ev
 
 **Cost.** A rotation cannot be undone, only repeated. A replica that has never run with a token, and has no marker of it, takes it for the next one.
 
+**Still open.** That is so for a token that an earlier release retired, and the replica then also retires the current one, until the next rotation
+(`outdated-genesis-retires-current-token`, `TestKnownIssueTokenRetiredByEarlierReleaseIsAccepted`). No fix is possible: those releases kept no record of a retired hash.
+
 **Rejected.** A sequence number in the genesis file, which programs of earlier releases would refuse as an unknown field.

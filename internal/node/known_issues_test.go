@@ -15,7 +15,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -134,4 +136,22 @@ func TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch(t *testing.T) {
 	sealed, err := cluster.client.SubmitClaim(t.Context(), signed)
 	require.NoError(t, err)
 	cluster.requireRefuted(&bcrv1.RefuteRequest{ClaimId: sealed.GetClaimId(), Payee: testPayee, Proof: proveEvent(omittedPosition)})
+}
+
+// Expected to fail: a replica refuses an operator token that was rotated before it had markers.
+func TestKnownIssueTokenRetiredByEarlierReleaseIsAccepted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	replica := cluster.GetReplica(5)
+	retiredToken, err := provision.ReadOperatorToken(cluster.Layout.OperatorTokenPath())
+	require.NoError(t, err)
+	replica.Stop()
+	_, err = provision.RotateOperatorToken(cluster.Layout)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(replica.Directory, "markers")))
+	require.NoError(t, cluster.Genesis.Save(filepath.Join(replica.Directory, "genesis.json")))
+	require.NoError(t, replica.Start())
+	cluster.waitUntilReady()
+	admin := cluster.newClient(client.Config{ReplicaURLs: []string{replica.ClientURL}, RetryTimeout: waitTimeout}).NewAdmin(retiredToken)
+	require.NoError(t, getError(admin.PinState(t.Context(), &bcrv1.PinStateRequest{})))
 }
