@@ -1,13 +1,18 @@
 package devnet
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 )
 
 // A cluster uses a block outside the ephemeral port range, so no outgoing connection takes the port of a stopped process.
@@ -76,6 +81,18 @@ func reservePorts(basePort int) (*portBlock, error) {
 		listener.Close()
 	}
 	return &portBlock{basePort: basePort, reservation: reservation}, nil
+}
+
+// StartWhenPortsAreFree is Start for a cluster that may exist already. Its ports are fixed, and another cluster can have
+// taken them since it stopped, so it waits up to portWaitTimeout for them.
+func StartWhenPortsAreFree(ctx context.Context, config Config) (*Cluster, error) {
+	const portWaitTimeout, retryInterval = 5 * time.Minute, 100 * time.Millisecond
+	for deadline := time.Now().Add(portWaitTimeout); ; {
+		cluster, err := Start(ctx, config)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
+			return cluster, err
+		}
+	}
 }
 
 // reserveGenesisPorts reserves the block of an existing cluster.

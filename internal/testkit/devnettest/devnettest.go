@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 )
 
@@ -58,11 +55,7 @@ func Start(t testing.TB, config devnet.Config) *devnet.Cluster {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	cluster, err := devnet.Start(ctx, config)
-	// Another test can have taken the ports of a cluster that restarts.
-	for errors.Is(err, syscall.EADDRINUSE) && wait.Sleep(ctx, 100*time.Millisecond) == nil {
-		cluster, err = devnet.Start(ctx, config)
-	}
+	cluster, err := devnet.StartWhenPortsAreFree(ctx, config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {

@@ -152,7 +152,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if err := target.injector.StartAttestors(target.sourceDirectory); err != nil {
 		return err
 	}
-	if target.local, err = devnet.Start(ctx, clusterConfig); err != nil {
+	if target.local, err = devnet.StartWhenPortsAreFree(ctx, clusterConfig); err != nil {
 		return err
 	}
 	target.genesis, target.fundedKeyPath = target.local.Genesis, target.local.Layout.FundedKeyPath()
