@@ -1,7 +1,7 @@
 # Stalls and slow recoveries under load (open)
 
-The project's own load and fault tests found these, except the last, which independent testers found. Those were models. No fix was attempted, and the
-runs were not repeated unless their record says so. None has a reproduction script or a test: they showed in long or heavily loaded runs, several only once.
+The project's own load and fault tests found these, except the last, which independent testers found. Those were models. The
+runs were not repeated unless their record or the section below says so. None has a reproduction script or a test: they showed in long or heavily loaded runs, several only once.
 
 | Condition | Symptom | Record |
 |---|---|---|
