@@ -113,12 +113,13 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		if endWait(); !apierror.IsRetryable(failure) || stalledTime > client.config.RetryTimeout {
 			return failure
 		}
-		if requestBytes := int64(proto.Size(any(request).(proto.Message))); hasTimedOut && requestBytes > upload.LargeBytes {
+		// A small request is queued too, because the other streams of its book fill the link.
+		if shard, hasWallets := any(request).(*bcrv1.StreamVerdictsRequest); hasTimedOut && hasWallets {
 			queuedTime, hasSlot := client.uploads.acquireSlot(ctx, client.config.RetryTimeout-stalledTime)
 			if !hasSlot {
 				return cmp.Or(ctx.Err(), error(failure))
 			}
-			stalledTime, waitStart, uploadTime = stalledTime+queuedTime, time.Now(), upload.GetMaxDuration(requestBytes)
+			stalledTime, waitStart, uploadTime = stalledTime+queuedTime, time.Now(), upload.GetMaxDuration(int64(proto.Size(shard)))
 		}
 	}
 }

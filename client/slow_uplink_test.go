@@ -21,7 +21,7 @@ import (
 
 const uplinkStreamCount = 8
 
-// uplinkReplica delays each stream's first response as if its request had needed uploadTime on a link that all requests share.
+// uplinkReplica delays each stream's first response as if each 10,000 wallets had needed uploadTime on a link that all requests share.
 type uplinkReplica struct {
 	bcrv1connect.UnimplementedRegistryServiceHandler
 	uploadTime  time.Duration
@@ -31,7 +31,7 @@ type uplinkReplica struct {
 func (r *uplinkReplica) StreamVerdicts(ctx context.Context, request *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
 	const step = 20 * time.Millisecond
 	r.uploadCount.Add(1)
-	for remaining := r.uploadTime; remaining > 0 && wait.Sleep(ctx, step) == nil; {
+	for remaining := r.uploadTime * time.Duration(len(request.GetWallets())) / 10_000; remaining > 0 && wait.Sleep(ctx, step) == nil; {
 		remaining -= step / time.Duration(r.uploadCount.Load())
 	}
 	r.uploadCount.Add(-1)
@@ -47,7 +47,7 @@ func followOverUplink(t *testing.T, uploadTime, retryTimeout time.Duration) erro
 	_, handler := bcrv1connect.NewRegistryServiceHandler(&uplinkReplica{uploadTime: uploadTime})
 	registry := newClient(t, client.Config{ReplicaURLs: []string{startServer(t, handler)}, AttemptTimeout: 500 * time.Millisecond, RetryTimeout: retryTimeout})
 	request := new(bcrv1.StreamVerdictsRequest)
-	for index := range int64(uplinkStreamCount * 10_000) {
+	for index := range int64(uplinkStreamCount*10_000 - 4500) {
 		request.Wallets = append(request.Wallets, common.BigToAddress(big.NewInt(index)).Hex())
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -72,7 +72,7 @@ func followOverUplink(t *testing.T, uploadTime, retryTimeout time.Duration) erro
 
 func TestFollowerStartsOnAnUplinkThatCannotCarryItsRequestsInOneTimeout(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, followOverUplink(t, 600*time.Millisecond, 15*time.Second))
+	require.NoError(t, followOverUplink(t, time.Second, 15*time.Second))
 }
 
 func TestQueuedStreamsFailIfNoneGetsAResponse(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 const uploadQueuePollInterval = 20 * time.Millisecond
 
-// uploadQueue limits how many streams send a large request at once after a timeout. Requests that share a slow link would
+// uploadQueue limits how many verdict streams send their request at once after a timeout. Requests that share a slow link would
 // otherwise time out together, in every attempt. The zero value is ready to use.
 type uploadQueue struct {
 	mutex sync.Mutex

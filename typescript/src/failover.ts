@@ -232,7 +232,7 @@ export class FailoverTransport implements Transport {
           endUpload(false, false);
           if (!(failure.retryable || failure instanceof ProxyRefusal) || stalledMs >= this.#retryTimeoutMs) throw failure;
           onRetry?.(failure);
-          if (hasTimedOut && requestBytes / minUploadBytesPerMs > maxBoundedUploadMs) {
+          if (hasTimedOut) {
             const queuedMs = await this.#uploads.acquireSlot(this.#retryTimeoutMs - stalledMs, signal);
             if (queuedMs === undefined) throw failure;
             [stalledMs, waitStart, uploadMs] = [stalledMs + queuedMs, performance.now(), requestBytes / minUploadBytesPerMs];

@@ -3,7 +3,7 @@ import { sleep } from "./servers.js";
 const pollIntervalMs = 20;
 
 /**
- * Limits how many streams send a large request at once after a timeout. Requests that share a slow link would otherwise
+ * Limits how many streams send their request at once after a timeout. Requests that share a slow link would otherwise
  * time out together, in every attempt.
  */
 export class UploadQueue {

@@ -138,7 +138,7 @@ async function followOverUplink(uploadMs, retryTimeoutMs) {
     return new Response(new ReadableStream({ pull }), { headers: { "Content-Type": "application/connect+proto" } });
   };
   const client = new Client({ replicaUrls: ["http://a.invalid"], attemptTimeoutMs: 200, retryTimeoutMs, fetch });
-  const book = Array.from({ length: 40_000 }, (_, index) => `0x${index.toString(16).padStart(40, "0")}`);
+  const book = Array.from({ length: 31_000 }, (_, index) => `0x${index.toString(16).padStart(40, "0")}`);
   const following = new AbortController();
   const options = { signal: following.signal, onChange() {}, onCurrent: () => following.abort() };
   await client.followVerdicts(book, { nowTimestamp: 0n }, options);

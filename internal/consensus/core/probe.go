@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	"github.com/wuyan-lending/bcr/internal/consensus/recovery"
@@ -89,16 +88,22 @@ func (c *Core) listLiveMemberships() []Membership {
 	if !c.state.isUsable {
 		afterIndex = max(afterIndex, c.log.GetBase().Index, c.log.GetMembership().GetAppliedIndex())
 	}
-	for _, entry := range c.log.GetEntriesAfter(afterIndex) {
-		last, isChange := memberships[len(memberships)-1], entry.GetType() == raftpb.EntryConfChangeV2
-		switch isCommitted := entry.GetIndex() <= c.log.CommitIndex; {
-		case isCommitted && (isChange || len(last.previousVoters) > 0):
-			memberships[0] = last.applyEntry(entry.GetIndex(), decodeEntry(entry))
-		case isChange:
-			memberships = append(memberships, last.applyEntry(entry.GetIndex(), decodeEntry(entry)))
+	// This runs for each message of a leader whose addition is not applied yet, so it skips the entries that change nothing.
+	for {
+		last, entry := memberships[len(memberships)-1], c.log.FindMembershipChange(afterIndex)
+		if len(last.previousVoters) > 0 && afterIndex < c.log.CommitIndex {
+			entry = c.log.GetEntries(afterIndex, afterIndex+1, 0)[0]
+		}
+		if entry == nil {
+			return memberships
+		}
+		afterIndex = entry.GetIndex()
+		if next := last.applyEntry(afterIndex, decodeEntry(entry)); afterIndex <= c.log.CommitIndex {
+			memberships[0] = next
+		} else {
+			memberships = append(memberships, next)
 		}
 	}
-	return memberships
 }
 
 // recoveryHost presents a Core as a recovery.Host.

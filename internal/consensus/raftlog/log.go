@@ -39,6 +39,8 @@ type Log struct {
 	base    EntryID         // the last compacted entry
 	entries []*raftpb.Entry // entries[i] has index base.Index+1+i
 	offsets []uint64        // offsets[i+1]-offsets[i] is the size of entries[i]
+	// changeIndexes ascends, and has the index of each retained entry that changes the membership.
+	changeIndexes []uint64
 	// membership lets the log name its voters without the state machine.
 	membership *pb.MembershipSnapshot
 	suffix     *Suffix
@@ -107,6 +109,19 @@ func (l *Log) GetEntriesAfter(index uint64) []*raftpb.Entry {
 	return l.GetEntries(index, l.GetLast().Index, math.MaxUint64)
 }
 
+// FindMembershipChange returns the first retained entry above index that changes the membership, or nil.
+func (l *Log) FindMembershipChange(index uint64) *raftpb.Entry {
+	if later := l.changeIndexes[l.countChangesThrough(index):]; len(later) > 0 {
+		return l.entries[later[0]-l.base.Index-1]
+	}
+	return nil
+}
+
+func (l *Log) countChangesThrough(index uint64) int {
+	count, _ := slices.BinarySearch(l.changeIndexes, index+1)
+	return count
+}
+
 // GetSizeAfter returns the size of the retained entries above index, which must not exceed the last index.
 func (l *Log) GetSizeAfter(index uint64) uint64 {
 	return l.offsets[len(l.entries)] - l.offsets[max(index, l.base.Index)-l.base.Index]
@@ -131,10 +146,14 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 		// Clipping forces a copy, because earlier callers may still hold the replaced entries.
 		l.entries = slices.Clip(l.entries[:keptCount])
 		l.offsets = l.offsets[:keptCount+1]
+		l.changeIndexes = l.changeIndexes[:l.countChangesThrough(previousIndex)]
 	}
 	for _, entry := range entries {
 		l.offsets = append(l.offsets, l.offsets[len(l.entries)]+GetEntrySize(entry.GetData()))
 		l.entries = append(l.entries, entry)
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			l.changeIndexes = append(l.changeIndexes, entry.GetIndex())
+		}
 	}
 	l.recordedIndex = min(l.recordedIndex, previousIndex)
 	l.changed = true
@@ -149,13 +168,14 @@ func (l *Log) CompactEntries(maxIndex, retainedBytes uint64) {
 	count = min(count, int(maxIndex-l.base.Index))
 	l.base, _ = l.GetEntryID(l.base.Index + uint64(count))
 	l.entries, l.offsets = slices.Clone(l.entries[count:]), slices.Clone(l.offsets[count:])
+	l.changeIndexes = l.changeIndexes[l.countChangesThrough(l.base.Index):]
 	l.recordedIndex = max(l.recordedIndex, l.base.Index)
 	l.membership, l.changed = nil, true
 }
 
 // Reset discards every entry and continues after base, a committed entry that the state machine has applied.
 func (l *Log) Reset(base EntryID) {
-	l.base, l.entries, l.offsets = base, nil, []uint64{0}
+	l.base, l.entries, l.offsets, l.changeIndexes = base, nil, []uint64{0}, nil
 	l.CommitIndex, l.recordedIndex = base.Index, base.Index
 	l.membership, l.changed = nil, true
 }
