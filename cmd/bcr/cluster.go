@@ -142,19 +142,45 @@ func newHandoverCommand(flags *clusterFlags) *cobra.Command {
 	})
 }
 
+var vouchSubjects = map[string]bcrv1.VouchSubject{
+	"disk":         bcrv1.VouchSubject_VOUCH_SUBJECT_UNSPECIFIED,
+	"genesis-file": bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE,
+	"log-epoch":    bcrv1.VouchSubject_VOUCH_SUBJECT_LOG_EPOCH,
+}
+
+var vouchSummaries = map[bcrv1.VouchSubject]string{
+	bcrv1.VouchSubject_VOUCH_SUBJECT_UNSPECIFIED:  "starts from its own disk",
+	bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE: "trusts its genesis file, and continues its recovery",
+	bcrv1.VouchSubject_VOUCH_SUBJECT_LOG_EPOCH:    "trusts the epoch of its log, and continues its recovery",
+}
+
 func newVouchCommand(flags *clusterFlags) *cobra.Command {
+	var subjectName string
 	command := newReplicaCommand("vouch ID", "Declare that a waiting replica's disk is current", func(command *cobra.Command, id uint64) error {
+		subject, isKnown := vouchSubjects[subjectName]
+		if !isKnown {
+			return fmt.Errorf("--subject %q is not disk, genesis-file or log-epoch", subjectName)
+		}
 		member, err := flags.findMember(command.Context(), id)
 		if err != nil {
 			return err
 		}
 		flags.registryURLs = []string{member.GetClientUrl()}
-		return callAdmin(command, flags, fmt.Sprintf("Replica %d starts from its own disk", id),
-			bcrv1connect.AdminServiceClient.Vouch, &bcrv1.VouchRequest{ReplicaId: id})
+		registry, token, err := flags.newOperatorClient()
+		if err != nil {
+			return err
+		}
+		defer registry.Close()
+		response, err := registry.NewAdmin(token).Vouch(command.Context(), &bcrv1.VouchRequest{ReplicaId: id, Subject: subject})
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, fmt.Sprintf("Replica %d %s (commit index %d)", id, vouchSummaries[response.GetSubject()], response.GetCommitIndex()))
 	})
 	command.Long = command.Short + ", so that it starts although too few voters answer.\n" +
 		"Vouching for a disk that was restored from a copy can lose acknowledged writes.\n" +
-		"If the replica's status asks about its genesis file or the epoch of its log, this declares only that fact, and the replica then recovers as usual."
+		"If the replica's status asks about its genesis file or the epoch of its log, --subject declares only that fact, and the replica then recovers as usual."
+	command.Flags().StringVar(&subjectName, "subject", "disk", "the `fact` to declare: disk, genesis-file or log-epoch")
 	return command
 }
 

@@ -17,14 +17,19 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// runCommand runs `bcr cluster` with arguments, which must succeed, and returns its output.
-func (c *testCluster) runCommand(arguments ...any) string {
+// newCommand returns a bcr cluster command with the operator's credentials.
+func (c *testCluster) newCommand(arguments ...any) *exec.Cmd {
 	command := exec.CommandContext(c.t.Context(), devnettest.BuildBinary(c.t), "cluster",
 		"--genesis", c.Layout.GenesisPath(), "--token-file", c.Layout.OperatorTokenPath())
 	for _, argument := range arguments {
 		command.Args = append(command.Args, fmt.Sprint(argument))
 	}
-	output, err := command.CombinedOutput()
+	return command
+}
+
+// runCommand runs the command of newCommand, which must succeed, and returns its output.
+func (c *testCluster) runCommand(arguments ...any) string {
+	output, err := c.newCommand(arguments...).CombinedOutput()
 	require.NoError(c.t, err, "%v: %s", arguments, output)
 	return string(output)
 }
@@ -110,7 +115,10 @@ func TestVouchedReplicaRestoresTheQuorum(t *testing.T) {
 		require.Error(t, err)
 		return apierror.ReasonOf(err) == apierror.Recovering
 	})
-	cluster.runCommand("vouch", waiting.ID)
+	output, err := cluster.newCommand("vouch", waiting.ID, "--subject", "genesis-file").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "does not ask about VOUCH_SUBJECT_GENESIS_FILE")
+	require.Contains(t, cluster.runCommand("vouch", waiting.ID), "starts from its own disk")
 	cluster.requireRefuted(refutation)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/recovery"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const progressLogInterval = 5 * time.Second
@@ -32,9 +33,9 @@ type startup struct {
 	fencedAt map[uint64]time.Duration
 }
 
-// Vouch ends recovery on the operator's word that the disk holds everything that the replica ever wrote. If recovery waits
-// because it cannot verify the genesis file or the epoch of the log, Vouch confirms only that, and recovery continues.
-func (c *Core) Vouch() error {
+// Vouch takes the operator's word on subject. Without one, the disk holds everything that the replica ever wrote, and recovery
+// ends. Any other subject only answers the question on which recovery waits, so a late or repeated call skips no step.
+func (c *Core) Vouch(subject bcrv1.VouchSubject) error {
 	switch {
 	case c.startup.recovery == nil:
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not waiting in recovery", c.config.ID)
@@ -42,19 +43,29 @@ func (c *Core) Vouch() error {
 		return apierror.New(apierror.FailedPrecondition, "replica %d cannot join: %v", c.config.ID, c.startup.recovery.GetRefusal())
 	case !c.log.Complete:
 		return apierror.New(apierror.FailedPrecondition, "the disk of replica %d is empty or damaged, so it is not current", c.config.ID)
+	case subject != bcrv1.VouchSubject_VOUCH_SUBJECT_UNSPECIFIED:
+		return c.confirmSubject(subject)
 	case c.state.isBusy:
 		return apierror.New(apierror.Recovering, "replica %d is replacing its state", c.config.ID)
-	case c.startup.recovery.ConfirmGenesisFile():
-		c.config.Logger.Warn("the operator vouched for the genesis file; rebuilding the state from the log")
-		return nil
-	case c.startup.recovery.ConfirmLogEpoch():
-		c.config.Logger.Warn("the operator vouched for the registry epoch of the log; copying a snapshot")
-		return nil
+	case c.startup.recovery.NeedsConfirmation():
+		return apierror.New(apierror.FailedPrecondition, "replica %d does not ask about its disk: %s", c.config.ID, c.startup.recovery.Describe())
 	case !c.state.adoptGenesisMembership():
 		return apierror.New(apierror.FailedPrecondition, "the state of replica %d is damaged, so it needs a snapshot", c.config.ID)
 	}
 	c.config.Logger.Warn("the operator vouched for the disk; skipping recovery")
 	c.startup.recovery, c.log.TailUncertain = nil, false
+	return nil
+}
+
+func (c *Core) confirmSubject(subject bcrv1.VouchSubject) error {
+	switch procedure := c.startup.recovery; {
+	case subject == bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE && procedure.ConfirmGenesisFile():
+		c.config.Logger.Warn("the operator vouched for the genesis file; rebuilding the state from the log")
+	case subject == bcrv1.VouchSubject_VOUCH_SUBJECT_LOG_EPOCH && procedure.ConfirmLogEpoch():
+		c.config.Logger.Warn("the operator vouched for the registry epoch of the log; copying a snapshot")
+	default:
+		return apierror.New(apierror.FailedPrecondition, "replica %d does not ask about %v: %s", c.config.ID, subject, procedure.Describe())
+	}
 	return nil
 }
 

@@ -85,21 +85,26 @@ func (p *Procedure) adoptGenesisFile(sources replies, newest *pb.ProbeReply, isE
 func (p *Procedure) awaitGenesisConfirmation() {
 	p.needsGenesisConfirmation = true
 	p.description += "; if the replicas and limits in its genesis file are certainly those of the registry's first start, " +
-		"`bcr cluster vouch` rebuilds the state from its log; otherwise restore them first"
+		"`bcr cluster vouch --subject genesis-file` rebuilds the state from its log; otherwise restore them first"
+}
+
+// NeedsConfirmation reports whether the procedure is waiting for ConfirmLogEpoch or ConfirmGenesisFile.
+func (p *Procedure) NeedsConfirmation() bool {
+	return p.needsLogEpochConfirmation || p.needsGenesisConfirmation
 }
 
 // ConfirmLogEpoch declares that a log of format version 1 is from after the last restore. It returns false, and has no
-// effect, unless the procedure is waiting for that declaration.
+// effect, unless the procedure is waiting for that declaration or already has it.
 func (p *Procedure) ConfirmLogEpoch() bool {
 	p.isLogEpochConfirmed = p.isLogEpochConfirmed || p.needsLogEpochConfirmation
-	return p.needsLogEpochConfirmation
+	return p.isLogEpochConfirmed
 }
 
 // ConfirmGenesisFile permits a rebuild whose result depends on the genesis file. It returns false, and has no effect, unless the
-// procedure is waiting for that permission.
+// procedure is waiting for that permission or already has it.
 func (p *Procedure) ConfirmGenesisFile() bool {
 	p.isGenesisConfirmed = p.isGenesisConfirmed || p.needsGenesisConfirmation
-	return p.needsGenesisConfirmation
+	return p.isGenesisConfirmed
 }
 
 // resolveLogEpoch handles a log of format version 1 whose state is lost. It names neither its epoch nor its members, so it is no witness.
@@ -119,7 +124,7 @@ func (p *Procedure) resolveLogEpoch() {
 	case !p.isLogEpochConfirmed && (p.epoch != p.host.GetStateEpoch() || p.log.GetBase().Term == 0):
 		p.needsLogEpochConfirmation = true
 		p.description = "its state is lost, and its log of an earlier release names no registry epoch; " +
-			"if that log is certainly from after the last restore, `bcr cluster vouch` copies a snapshot and keeps the log"
+			"if that log is certainly from after the last restore, `bcr cluster vouch --subject log-epoch` copies a snapshot and keeps the log"
 	default:
 		p.phase = phaseCopyingCommitted
 		p.installSnapshot(source, p.startAttempt)

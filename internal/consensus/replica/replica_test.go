@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func TestConcurrentProposalsGetTheirOwnResults(t *testing.T) {
@@ -171,7 +172,7 @@ func TestInvalidAdministrationIsRefused(t *testing.T) {
 	_, err = single.AddMember(t.Context(), replica.Member{}, permitChanges)
 	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
 	require.ErrorContains(t, single.HandOverLeadership(t.Context(), 2), "not among the voters")
-	require.ErrorContains(t, single.Vouch(t.Context()), "not waiting")
+	require.ErrorContains(t, single.Vouch(t.Context(), bcrv1.VouchSubject_VOUCH_SUBJECT_UNSPECIFIED), "not waiting")
 }
 
 func TestAddMemberRejectsThePeerAddressOfAnotherMember(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // Priority selects the queue and the peer connection of a command.
@@ -60,9 +61,9 @@ func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex statemachi
 	}
 }
 
-// Vouch ends the recovery of this replica on the operator's word that its disk is current.
-func (r *Replica) Vouch(ctx context.Context) error {
-	_, err := r.callCore(ctx, func(done func(any, error)) { done(nil, r.core.Vouch()) })
+// Vouch gives the recovery of this replica the operator's word on subject. See core.Core.Vouch.
+func (r *Replica) Vouch(ctx context.Context, subject bcrv1.VouchSubject) error {
+	_, err := r.callCore(ctx, func(done func(any, error)) { done(nil, r.core.Vouch(subject)) })
 	return err
 }
 

@@ -122,7 +122,7 @@ func (s *Server) Vouch(ctx context.Context, request *bcrv1.VouchRequest) (*bcrv1
 	if request.GetReplicaId() != status.ID {
 		return nil, apierror.New(apierror.FailedPrecondition, "replica_id is %d, but this is replica %d", request.GetReplicaId(), status.ID)
 	}
-	return &bcrv1.VouchResponse{CommitIndex: uint64(status.AppliedIndex)}, s.config.Replica.Vouch(ctx)
+	return &bcrv1.VouchResponse{CommitIndex: uint64(status.AppliedIndex), Subject: request.GetSubject()}, s.config.Replica.Vouch(ctx, request.GetSubject())
 }
 
 // SetSweepQuorum implements AdminService.

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // decodeRaftMessage returns nil for a message that is not Raft's.
@@ -25,7 +26,11 @@ func decodeRaftMessage(t *testing.T, sent envelope) *raftpb.Message {
 }
 
 func (c *cluster) vouchForHost(target *host) error {
-	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch()) }))
+	return c.vouchForSubject(target, bcrv1.VouchSubject_VOUCH_SUBJECT_UNSPECIFIED)
+}
+
+func (c *cluster) vouchForSubject(target *host, subject bcrv1.VouchSubject) error {
+	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch(subject)) }))
 }
 
 func (c *cluster) addVoter(proposer *host) *host { return c.addHostAsVoter(proposer, c.addHost()) }

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // stopWithEarlierLog stops the replica, and leaves a log with the content of format version 1: no epoch, no membership,
@@ -134,8 +135,8 @@ func TestLogOfEarlyRulesRebuildsStateOnlyIfEveryStateIsLost(t *testing.T) {
 		c.hosts[0].startProcess()
 		c.runFor(5 * time.Second)
 		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
-		require.ErrorContains(t, c.hosts[0].getStatus().Refusal, "`bcr cluster vouch` rebuilds the state")
-		require.NoError(t, c.vouchForHost(c.hosts[0]))
+		require.ErrorContains(t, c.hosts[0].getStatus().Refusal, "`bcr cluster vouch --subject genesis-file` rebuilds the state")
+		require.NoError(t, c.vouchForSubject(c.hosts[0], bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE))
 		c.waitUntilReady(c.hosts...)
 		require.Greater(t, c.requireWrite(c.hosts[0]), index)
 	}
@@ -256,7 +257,7 @@ func TestUpgradeWithoutAnySyncedStateDistrustsEquallyEditedFiles(t *testing.T) {
 	}
 	c.runFor(5 * time.Second)
 	for _, waiting := range c.hosts[:3] {
-		require.ErrorContains(t, waiting.getStatus().Refusal, "`bcr cluster vouch` rebuilds the state")
+		require.ErrorContains(t, waiting.getStatus().Refusal, "`bcr cluster vouch --subject genesis-file` rebuilds the state")
 	}
 }
 
@@ -275,7 +276,7 @@ func TestUpgradeAfterCrashReplaysUnderUnverifiedGenesisOnlyAfterVouch(t *testing
 		}
 		c.runFor(5 * time.Second)
 		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
-		require.NoError(t, c.vouchForHost(c.hosts[1]))
+		require.NoError(t, c.vouchForSubject(c.hosts[1], bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE))
 		c.waitUntilReady(c.hosts...)
 		require.Greater(t, c.requireWrite(c.hosts[0]), index)
 	}
@@ -301,10 +302,42 @@ func TestRestoredRegistryStartsAfterVouchIfMostStatesAreLostAtAnUpgrade(t *testi
 	c.runFor(5 * time.Second)
 	require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
 	for _, damaged := range c.hosts[1:] {
-		require.ErrorContains(t, damaged.getStatus().Refusal, "`bcr cluster vouch` copies a snapshot")
-		require.NoError(t, c.vouchForHost(damaged))
+		require.ErrorContains(t, damaged.getStatus().Refusal, "`bcr cluster vouch --subject log-epoch` copies a snapshot")
+		require.ErrorContains(t, c.vouchForHost(damaged), "does not ask about its disk")
+		require.NoError(t, c.vouchForSubject(damaged, bcrv1.VouchSubject_VOUCH_SUBJECT_LOG_EPOCH))
 	}
 	c.waitUntilReady(c.hosts...)
 	require.Greater(t, c.hosts[1].getStatus().AppliedIndex, index)
 	require.EqualValues(t, 7, c.hosts[1].process.store.GetEpoch())
+}
+
+func TestLateOrRepeatedVouchForGenesisFileSkipsNoRecovery(t *testing.T) {
+	const genesisFile = bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE
+	c := startClusterWithoutCompaction(t, 3)
+	index := c.requireWrite(c.hosts[0])
+	for _, upgraded := range c.hosts {
+		upgraded.stopWithEarlierLog(statemachine.RulesVersion, false)
+		upgraded.isGenesisUnverified = true
+	}
+	for _, started := range c.hosts {
+		started.startProcess()
+	}
+	// No fence succeeds, so only a vouch for the disk can end a recovery.
+	c.intercept = func(sent envelope) bool { return sent.message.GetProbe().GetFenceTerm() != 0 }
+	c.runFor(5 * time.Second)
+	first, second := c.hosts[0], c.hosts[1]
+	require.ErrorContains(t, second.getStatus().Refusal, "--subject genesis-file")
+	require.ErrorContains(t, c.vouchForHost(first), "does not ask about its disk")
+	require.ErrorContains(t, c.vouchForSubject(first, bcrv1.VouchSubject_VOUCH_SUBJECT_LOG_EPOCH), "does not ask about")
+	require.NoError(t, c.vouchForSubject(first, genesisFile))
+	c.runFor(time.Second)
+
+	require.NoError(t, c.vouchForSubject(first, genesisFile))
+	require.ErrorContains(t, c.vouchForSubject(second, genesisFile), "does not ask about", "the first replica has supplied the membership")
+	c.runFor(time.Second)
+	require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+
+	c.healNetwork()
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(second), index)
 }

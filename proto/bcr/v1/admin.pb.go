@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// VouchSubject is the fact that a Vouch declares. The replica's status names the one that it waits for.
+type VouchSubject int32
+
+const (
+	// The disk holds everything that the replica ever wrote, so it skips recovery. Refused while it waits for another subject.
+	VouchSubject_VOUCH_SUBJECT_UNSPECIFIED VouchSubject = 0
+	// The genesis file has the replicas and limits of the registry's first start. Refused unless the replica asks for it.
+	VouchSubject_VOUCH_SUBJECT_GENESIS_FILE VouchSubject = 1
+	// The log is from after the last restore. Refused unless the replica asks for it.
+	VouchSubject_VOUCH_SUBJECT_LOG_EPOCH VouchSubject = 2
+)
+
+// Enum value maps for VouchSubject.
+var (
+	VouchSubject_name = map[int32]string{
+		0: "VOUCH_SUBJECT_UNSPECIFIED",
+		1: "VOUCH_SUBJECT_GENESIS_FILE",
+		2: "VOUCH_SUBJECT_LOG_EPOCH",
+	}
+	VouchSubject_value = map[string]int32{
+		"VOUCH_SUBJECT_UNSPECIFIED":  0,
+		"VOUCH_SUBJECT_GENESIS_FILE": 1,
+		"VOUCH_SUBJECT_LOG_EPOCH":    2,
+	}
+)
+
+func (x VouchSubject) Enum() *VouchSubject {
+	p := new(VouchSubject)
+	*p = x
+	return p
+}
+
+func (x VouchSubject) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (VouchSubject) Descriptor() protoreflect.EnumDescriptor {
+	return file_bcr_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (VouchSubject) Type() protoreflect.EnumType {
+	return &file_bcr_v1_admin_proto_enumTypes[0]
+}
+
+func (x VouchSubject) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use VouchSubject.Descriptor instead.
+func (VouchSubject) EnumDescriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type AddReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -1009,7 +1062,8 @@ func (x *UnfreezeResponse) GetCommitIndex() uint64 {
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be the answering replica.
-	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	ReplicaId     uint64       `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Subject       VouchSubject `protobuf:"varint,2,opt,name=subject,proto3,enum=bcr.v1.VouchSubject" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,9 +1105,18 @@ func (x *VouchRequest) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *VouchRequest) GetSubject() VouchSubject {
+	if x != nil {
+		return x.Subject
+	}
+	return VouchSubject_VOUCH_SUBJECT_UNSPECIFIED
+}
+
 type VouchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The subject that took effect. A replica of v0.4.0 or earlier knows only the disk.
+	Subject       VouchSubject `protobuf:"varint,2,opt,name=subject,proto3,enum=bcr.v1.VouchSubject" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1156,13 @@ func (x *VouchResponse) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
+}
+
+func (x *VouchResponse) GetSubject() VouchSubject {
+	if x != nil {
+		return x.Subject
+	}
+	return VouchSubject_VOUCH_SUBJECT_UNSPECIFIED
 }
 
 type PinStateRequest struct {
@@ -1511,12 +1581,14 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\tattestors\x18\x01 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\"5\n" +
 	"\x10UnfreezeResponse\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"-\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"]\n" +
 	"\fVouchRequest\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\"2\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +
+	"\asubject\x18\x02 \x01(\x0e2\x14.bcr.v1.VouchSubjectR\asubject\"b\n" +
 	"\rVouchResponse\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"\x11\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12.\n" +
+	"\asubject\x18\x02 \x01(\x0e2\x14.bcr.v1.VouchSubjectR\asubject\"\x11\n" +
 	"\x0fPinStateRequest\"5\n" +
 	"\x10PinStateResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"8\n" +
@@ -1539,7 +1611,11 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vclaim_count\x18\x04 \x01(\x04R\n" +
 	"claimCount\x12(\n" +
-	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount2\xe0\b\n" +
+	"\x10open_claim_count\x18\x05 \x01(\x04R\x0eopenClaimCount*j\n" +
+	"\fVouchSubject\x12\x1d\n" +
+	"\x19VOUCH_SUBJECT_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aVOUCH_SUBJECT_GENESIS_FILE\x10\x01\x12\x1b\n" +
+	"\x17VOUCH_SUBJECT_LOG_EPOCH\x10\x022\xe0\b\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
@@ -1570,91 +1646,95 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_admin_proto_rawDescData
 }
 
+var file_bcr_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_bcr_v1_admin_proto_goTypes = []any{
-	(*AddReplicaRequest)(nil),             // 0: bcr.v1.AddReplicaRequest
-	(*AddReplicaResponse)(nil),            // 1: bcr.v1.AddReplicaResponse
-	(*RemoveReplicaRequest)(nil),          // 2: bcr.v1.RemoveReplicaRequest
-	(*RemoveReplicaResponse)(nil),         // 3: bcr.v1.RemoveReplicaResponse
-	(*RevokeGatewayRequest)(nil),          // 4: bcr.v1.RevokeGatewayRequest
-	(*RevokeGatewayResponse)(nil),         // 5: bcr.v1.RevokeGatewayResponse
-	(*TransferLeaderRequest)(nil),         // 6: bcr.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),        // 7: bcr.v1.TransferLeaderResponse
-	(*SetSweepQuorumRequest)(nil),         // 8: bcr.v1.SetSweepQuorumRequest
-	(*SetSweepQuorumResponse)(nil),        // 9: bcr.v1.SetSweepQuorumResponse
-	(*SetLimitsRequest)(nil),              // 10: bcr.v1.SetLimitsRequest
-	(*SetLimitsResponse)(nil),             // 11: bcr.v1.SetLimitsResponse
-	(*AddSeriesRequest)(nil),              // 12: bcr.v1.AddSeriesRequest
-	(*AddSeriesResponse)(nil),             // 13: bcr.v1.AddSeriesResponse
-	(*SetPolicyDateRequest)(nil),          // 14: bcr.v1.SetPolicyDateRequest
-	(*SetPolicyDateResponse)(nil),         // 15: bcr.v1.SetPolicyDateResponse
-	(*RetireSeriesRequest)(nil),           // 16: bcr.v1.RetireSeriesRequest
-	(*RetireSeriesResponse)(nil),          // 17: bcr.v1.RetireSeriesResponse
-	(*SetDesignatedAccountsRequest)(nil),  // 18: bcr.v1.SetDesignatedAccountsRequest
-	(*SetDesignatedAccountsResponse)(nil), // 19: bcr.v1.SetDesignatedAccountsResponse
-	(*UnfreezeRequest)(nil),               // 20: bcr.v1.UnfreezeRequest
-	(*UnfreezeResponse)(nil),              // 21: bcr.v1.UnfreezeResponse
-	(*VouchRequest)(nil),                  // 22: bcr.v1.VouchRequest
-	(*VouchResponse)(nil),                 // 23: bcr.v1.VouchResponse
-	(*PinStateRequest)(nil),               // 24: bcr.v1.PinStateRequest
-	(*PinStateResponse)(nil),              // 25: bcr.v1.PinStateResponse
-	(*GetStateHashRequest)(nil),           // 26: bcr.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),          // 27: bcr.v1.GetStateHashResponse
-	(*StreamBackupRequest)(nil),           // 28: bcr.v1.StreamBackupRequest
-	(*StreamBackupResponse)(nil),          // 29: bcr.v1.StreamBackupResponse
-	(*BackupReport)(nil),                  // 30: bcr.v1.BackupReport
-	(*Replica)(nil),                       // 31: bcr.v1.Replica
-	(*Succession)(nil),                    // 32: bcr.v1.Succession
-	(*SweepQuorum)(nil),                   // 33: bcr.v1.SweepQuorum
-	(*Limits)(nil),                        // 34: bcr.v1.Limits
-	(*SeriesDefinition)(nil),              // 35: bcr.v1.SeriesDefinition
-	(*DesignatedAccounts)(nil),            // 36: bcr.v1.DesignatedAccounts
-	(*AttestorSet)(nil),                   // 37: bcr.v1.AttestorSet
+	(VouchSubject)(0),                     // 0: bcr.v1.VouchSubject
+	(*AddReplicaRequest)(nil),             // 1: bcr.v1.AddReplicaRequest
+	(*AddReplicaResponse)(nil),            // 2: bcr.v1.AddReplicaResponse
+	(*RemoveReplicaRequest)(nil),          // 3: bcr.v1.RemoveReplicaRequest
+	(*RemoveReplicaResponse)(nil),         // 4: bcr.v1.RemoveReplicaResponse
+	(*RevokeGatewayRequest)(nil),          // 5: bcr.v1.RevokeGatewayRequest
+	(*RevokeGatewayResponse)(nil),         // 6: bcr.v1.RevokeGatewayResponse
+	(*TransferLeaderRequest)(nil),         // 7: bcr.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),        // 8: bcr.v1.TransferLeaderResponse
+	(*SetSweepQuorumRequest)(nil),         // 9: bcr.v1.SetSweepQuorumRequest
+	(*SetSweepQuorumResponse)(nil),        // 10: bcr.v1.SetSweepQuorumResponse
+	(*SetLimitsRequest)(nil),              // 11: bcr.v1.SetLimitsRequest
+	(*SetLimitsResponse)(nil),             // 12: bcr.v1.SetLimitsResponse
+	(*AddSeriesRequest)(nil),              // 13: bcr.v1.AddSeriesRequest
+	(*AddSeriesResponse)(nil),             // 14: bcr.v1.AddSeriesResponse
+	(*SetPolicyDateRequest)(nil),          // 15: bcr.v1.SetPolicyDateRequest
+	(*SetPolicyDateResponse)(nil),         // 16: bcr.v1.SetPolicyDateResponse
+	(*RetireSeriesRequest)(nil),           // 17: bcr.v1.RetireSeriesRequest
+	(*RetireSeriesResponse)(nil),          // 18: bcr.v1.RetireSeriesResponse
+	(*SetDesignatedAccountsRequest)(nil),  // 19: bcr.v1.SetDesignatedAccountsRequest
+	(*SetDesignatedAccountsResponse)(nil), // 20: bcr.v1.SetDesignatedAccountsResponse
+	(*UnfreezeRequest)(nil),               // 21: bcr.v1.UnfreezeRequest
+	(*UnfreezeResponse)(nil),              // 22: bcr.v1.UnfreezeResponse
+	(*VouchRequest)(nil),                  // 23: bcr.v1.VouchRequest
+	(*VouchResponse)(nil),                 // 24: bcr.v1.VouchResponse
+	(*PinStateRequest)(nil),               // 25: bcr.v1.PinStateRequest
+	(*PinStateResponse)(nil),              // 26: bcr.v1.PinStateResponse
+	(*GetStateHashRequest)(nil),           // 27: bcr.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),          // 28: bcr.v1.GetStateHashResponse
+	(*StreamBackupRequest)(nil),           // 29: bcr.v1.StreamBackupRequest
+	(*StreamBackupResponse)(nil),          // 30: bcr.v1.StreamBackupResponse
+	(*BackupReport)(nil),                  // 31: bcr.v1.BackupReport
+	(*Replica)(nil),                       // 32: bcr.v1.Replica
+	(*Succession)(nil),                    // 33: bcr.v1.Succession
+	(*SweepQuorum)(nil),                   // 34: bcr.v1.SweepQuorum
+	(*Limits)(nil),                        // 35: bcr.v1.Limits
+	(*SeriesDefinition)(nil),              // 36: bcr.v1.SeriesDefinition
+	(*DesignatedAccounts)(nil),            // 37: bcr.v1.DesignatedAccounts
+	(*AttestorSet)(nil),                   // 38: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	31, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	32, // 1: bcr.v1.RemoveReplicaResponse.successions:type_name -> bcr.v1.Succession
-	33, // 2: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	34, // 3: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	35, // 4: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
-	36, // 5: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
-	37, // 6: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
-	30, // 7: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
-	0,  // 8: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
-	2,  // 9: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
-	4,  // 10: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
-	6,  // 11: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
-	8,  // 12: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
-	10, // 13: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
-	12, // 14: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
-	16, // 15: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
-	14, // 16: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
-	18, // 17: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
-	20, // 18: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	22, // 19: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	24, // 20: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	26, // 21: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	28, // 22: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
-	1,  // 23: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	3,  // 24: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	5,  // 25: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
-	7,  // 26: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	9,  // 27: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	11, // 28: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	13, // 29: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
-	17, // 30: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
-	15, // 31: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
-	19, // 32: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
-	21, // 33: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	23, // 34: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	25, // 35: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	27, // 36: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	29, // 37: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
-	23, // [23:38] is the sub-list for method output_type
-	8,  // [8:23] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	32, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	33, // 1: bcr.v1.RemoveReplicaResponse.successions:type_name -> bcr.v1.Succession
+	34, // 2: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	35, // 3: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	36, // 4: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
+	37, // 5: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
+	38, // 6: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	0,  // 7: bcr.v1.VouchRequest.subject:type_name -> bcr.v1.VouchSubject
+	0,  // 8: bcr.v1.VouchResponse.subject:type_name -> bcr.v1.VouchSubject
+	31, // 9: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	1,  // 10: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
+	3,  // 11: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
+	5,  // 12: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
+	7,  // 13: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
+	9,  // 14: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
+	11, // 15: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
+	13, // 16: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
+	17, // 17: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
+	15, // 18: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
+	19, // 19: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
+	21, // 20: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	23, // 21: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	25, // 22: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	27, // 23: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	29, // 24: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	2,  // 25: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	4,  // 26: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	6,  // 27: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
+	8,  // 28: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	10, // 29: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	12, // 30: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	14, // 31: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
+	18, // 32: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
+	16, // 33: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
+	20, // 34: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
+	22, // 35: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	24, // 36: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	26, // 37: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	28, // 38: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	30, // 39: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	25, // [25:40] is the sub-list for method output_type
+	10, // [10:25] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_admin_proto_init() }
@@ -1670,13 +1750,14 @@ func file_bcr_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_bcr_v1_admin_proto_goTypes,
 		DependencyIndexes: file_bcr_v1_admin_proto_depIdxs,
+		EnumInfos:         file_bcr_v1_admin_proto_enumTypes,
 		MessageInfos:      file_bcr_v1_admin_proto_msgTypes,
 	}.Build()
 	File_bcr_v1_admin_proto = out.File

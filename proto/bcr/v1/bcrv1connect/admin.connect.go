@@ -94,6 +94,7 @@ type AdminServiceClient interface {
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
 	// Declares that the answering replica's disk is current, so that it starts without hearing from enough voters.
+	// With a subject, it declares only that fact, and recovery continues.
 	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
 	// Makes every replica retain its state at one commit index, for GetStateHash.
 	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
@@ -377,6 +378,7 @@ type AdminServiceHandler interface {
 	// Ends a freeze with a new attestor epoch.
 	Unfreeze(context.Context, *v1.UnfreezeRequest) (*v1.UnfreezeResponse, error)
 	// Declares that the answering replica's disk is current, so that it starts without hearing from enough voters.
+	// With a subject, it declares only that fact, and recovery continues.
 	Vouch(context.Context, *v1.VouchRequest) (*v1.VouchResponse, error)
 	// Makes every replica retain its state at one commit index, for GetStateHash.
 	PinState(context.Context, *v1.PinStateRequest) (*v1.PinStateResponse, error)
