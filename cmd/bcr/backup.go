@@ -55,6 +55,7 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	config := backup.RestoreConfig{ReportProgress: progress.NewLogger("restoring")}
+	var publishedPath string
 	command := &cobra.Command{
 		Use:   "restore --dir DIRECTORY FILE",
 		Short: "Restore FILE, or standard input for -, into a new cluster directory and registry epoch",
@@ -63,6 +64,13 @@ func newRestoreCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config.Path, config.Epoch = arguments[0], cmp.Or(config.Epoch, uint64(time.Now().Unix()))
+			if publishedPath != "" {
+				published, err := genesis.Load(publishedPath)
+				if err != nil {
+					return err
+				}
+				config.Published = published
+			}
 			report, err := backup.Restore(command.Context(), config)
 			if err != nil {
 				return err
@@ -75,6 +83,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.Uint64Var(&config.Epoch, "epoch", 0, "new registry `epoch`, above every earlier one (default: the Unix time)")
 	flags.BoolVar(&config.Freeze, "freeze", false, "start frozen, so that bcr cluster unfreeze can replace lost or faulty attestors")
 	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")
+	flags.StringVar(&publishedPath, "genesis", "", "old genesis `file`, if the backup lacks the attestors of an earlier release's unfreeze")
 	requireFlags(command, "dir")
 	bindJSONFlag(command)
 	return command

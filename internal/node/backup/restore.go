@@ -41,6 +41,8 @@ type RestoreConfig struct {
 	Freeze bool
 	// FirstReplicaOnly leaves it to the operator to copy the first replica's data directory to the others.
 	FirstReplicaOnly bool
+	// Published, unless nil, is a genesis of the backup's registry. It supplies only the attestors of unfreezes that the backup lacks.
+	Published *genesis.Genesis
 	// ReportProgress is optional.
 	ReportProgress progress.Func
 }
@@ -154,7 +156,7 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	}
 	defer view.Release()
 	r.report = BuildReport(view)
-	if err := addUnfreezes(r.document, view); err != nil {
+	if err := addUnfreezes(r.document, r.Published, view); err != nil {
 		return err
 	}
 	if err := r.restoreBodies(ctx, stream, view); err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 func initializeCluster(t testing.TB) (provision.Layout, *genesis.Genesis) {
@@ -199,6 +200,41 @@ func TestRestoredGenesisHasEveryUnfreezeOfTheState(t *testing.T) {
 	restored, err := genesis.Load(layout.GenesisPath())
 	require.NoError(t, err)
 	require.ElementsMatch(t, expected, restored.Unfreezes)
+}
+
+func TestRestoreTakesReplacedAttestorsOfAnEarlierUnfreezeOnlyFromAGenesisFile(t *testing.T) {
+	_, document := initializeCluster(t)
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.RegistryID = document.RegistryID })
+	state.RulesVersion = 3
+	state.AddBlocks(20)
+	state.Freeze()
+	state.Unfreeze(10)
+	expected := genesis.Unfreeze{LastGoodHeight: 10, Attestors: state.Chain.Attestors}
+	rotation := ledger.Rotation{SourceID: state.Chain.Source.ID, Next: state.Chain.Attestors}
+	rotation.Next.Epoch++
+	for _, key := range state.Chain.Keys {
+		rotation.Attestations = append(rotation.Attestations, rotation.Sign(key))
+	}
+	state.MustApply(registry.EncodeRotation(rotation))
+	var stream bytes.Buffer
+	require.NoError(t, Write(t.Context(), &stream, document, state.View(), nil))
+	layout, otherRegistry := initializeCluster(t)
+	config := RestoreConfig{Path: writeFile(t, stream.Bytes()), Layout: layout, Epoch: 4}
+	_, err := Restore(t.Context(), config)
+	require.ErrorContains(t, err, "unfreeze to attestor epoch 2: set --genesis")
+
+	config.Published, otherRegistry.Unfreezes = otherRegistry, []genesis.Unfreeze{expected}
+	_, err = Restore(t.Context(), config)
+	require.ErrorContains(t, err, "but the backup is of registry")
+
+	laterUnfreeze := expected
+	laterUnfreeze.Attestors.Epoch = 4
+	config.Published, document.Unfreezes = document, []genesis.Unfreeze{laterUnfreeze, expected}
+	_, err = Restore(t.Context(), config)
+	require.NoError(t, err)
+	restored, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	require.Equal(t, []genesis.Unfreeze{expected}, restored.Unfreezes)
 }
 
 func TestRestoreRefusesADirectoryWithHostFiles(t *testing.T) {

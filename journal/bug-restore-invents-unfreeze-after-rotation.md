@@ -1,0 +1,17 @@
+# A restore recorded an unfreeze that never happened
+
+**Found by:** an independent tester, which was a model.
+
+**Symptom:** v0.4.0 unfroze to attestor epoch 2, and a rotation followed. The restored genesis file had an unfreeze to epoch 3, so valid evidence of epoch 2 was "revoked".
+
+**Cause:** The state lacks the attestors of an unfreeze before rules version 4, and the restore substituted the next known set.
+
+**Fix:** The set comes from the state, the backup's genesis file or `bcr restore --genesis`. Otherwise the restore refuses.
+
+**Tests:** `TestRestoreTakesReplacedAttestorsOfAnEarlierUnfreezeOnlyFromAGenesisFile`.
+
+**Reproductions:** `restore-invents-unfreeze-after-rotation`.
+
+**Cost:** Such a restore needs the published file, or the arguments of the unfreeze.
+
+**Failed attempts:** None. The set cannot be derived from the stored attestations, because a submitter can add those of any key.
