@@ -136,12 +136,12 @@ func getStateRank(report *cliv1.ReplicaReport) int {
 }
 
 // markRestartable takes the reports of all members, of which the first voterCount are the voters. The majority that
-// keeps committing is also enough for the recovery of the restarted replica.
+// keeps committing is also enough for the recovery of the restarted replica. It must have disk space for new claims.
 func markRestartable(reports []*cliv1.ReplicaReport, voterCount int) {
 	for _, restarted := range reports {
 		readyCount := 0
 		for _, voter := range reports[:voterCount] {
-			if voter != restarted && voter.GetStatus().GetReady() {
+			if voter != restarted && voter.GetStatus().GetReady() && !voter.GetStatus().GetDiskNearlyFull() {
 				readyCount++
 			}
 		}
@@ -154,6 +154,14 @@ func formatRestartable(report *cliv1.ReplicaReport) string {
 		return "yes"
 	}
 	return "no"
+}
+
+func formatReplicaState(status *bcrv1.GetReplicaStatusResponse) string {
+	state := cmp.Or(status.GetDetail(), "ready")
+	if status.GetDiskNearlyFull() {
+		state += "; its disk is nearly full"
+	}
+	return state
 }
 
 // fillReport gives a replica of another registry than registryID an error and no status.
@@ -186,7 +194,7 @@ func formatReplicas(cluster *cliv1.ClusterStatus) string {
 		fmt.Fprintf(table, "\n%d\t%s\t%s\t%d\t%d\t%v\t%d\t%d\t%s\t%s\t%s", status.GetReplicaId(), report.GetClientUrl(),
 			strings.ToLower(strings.TrimPrefix(status.GetRole().String(), "REPLICA_ROLE_")), status.GetTerm(), status.GetCommitIndex(),
 			time.Duration(status.GetClockMs())*time.Millisecond, status.GetHeaderCount(), status.GetMissingBodyCount(),
-			status.GetVersion(), formatRestartable(report), cmp.Or(status.GetDetail(), "ready"))
+			status.GetVersion(), formatRestartable(report), formatReplicaState(status))
 	}
 	table.Flush()
 	return text.String()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -36,4 +37,16 @@ func TestRecoveringReplicaIsFoundDespiteAnOutdatedMembership(t *testing.T) {
 		member, err := flags.findMember(t.Context(), 4)
 		return err == nil && member.GetClientUrl() == server.URL
 	}, 20*time.Second, 10*time.Millisecond)
+}
+
+func TestRestartNeedsAMajorityWithDiskSpace(t *testing.T) {
+	var reports []*cliv1.ReplicaReport
+	for i := range 3 {
+		reports = append(reports, &cliv1.ReplicaReport{Status: &bcrv1.GetReplicaStatusResponse{Ready: true, DiskNearlyFull: i == 0}})
+	}
+	markRestartable(reports, len(reports))
+	for i, report := range reports {
+		require.Equal(t, i == 0, report.GetRestartable(), "replica index %d", i)
+	}
+	require.Contains(t, formatReplicas(&cliv1.ClusterStatus{Replicas: reports}), "its disk is nearly full")
 }

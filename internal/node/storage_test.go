@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // While a file with one of these names is in a replica's directory, its disk is in that condition.
@@ -73,6 +76,25 @@ func TestNearlyFullDisksRefuseClaimsButAcceptRefutations(t *testing.T) {
 		return apierror.ReasonOf(err) == apierror.StorageFailure
 	})
 	cluster.requireRefuted(refutation)
+}
+
+func TestStatusAndHealthReportANearlyFullDiskUntilItHasSpace(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	markerPath := filepath.Join(cluster.GetReplica(1).Directory, nearlyFullMarker)
+	waitForReports := func(isNearlyFull bool, expectedState bcrv1.LinkState) {
+		cluster.waitUntil(func() bool {
+			status, _ := cluster.GetReplica(1).Client.GetReplicaStatus(t.Context(), &bcrv1.GetReplicaStatusRequest{})
+			response, _ := cluster.GetReplica(2).Client.GetHealth(t.Context(), &bcrv1.GetHealthRequest{})
+			return status.GetReady() && status.GetDiskNearlyFull() == isNearlyFull && slices.ContainsFunc(response.GetHealth().GetLinks(), func(link *bcrv1.Link) bool {
+				return link.GetName() == "replicas" && link.GetState() == expectedState && strings.Contains(link.String(), "disk") == isNearlyFull
+			})
+		})
+	}
+	require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+	waitForReports(true, bcrv1.LinkState_LINK_STATE_DEGRADED)
+	require.NoError(t, os.Remove(markerPath))
+	waitForReports(false, bcrv1.LinkState_LINK_STATE_OK)
 }
 
 func TestFullDisksAcknowledgeNothingAndRecover(t *testing.T) {

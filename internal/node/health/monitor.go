@@ -32,7 +32,7 @@ const (
 	observationInterval = time.Second
 	peerTimeout         = time.Second
 	maxTextLength       = 300
-	// readinessMethod returns a peer's refusal as text, or nothing if it is ready.
+	// readinessMethod returns a peer's refusal as text, or nothing if it is ready and has disk space.
 	readinessMethod = "health.readiness"
 )
 
@@ -45,6 +45,8 @@ type Config struct {
 	Confirmer *confirm.Confirmer
 	Sources   []client.Source
 	Metrics   prometheus.Registerer
+	// CheckDiskSpace returns the refusal for new claims and transfers while the disk is nearly full.
+	CheckDiskSpace func() error
 }
 
 // Monitor is safe for concurrent use.
@@ -183,6 +185,9 @@ func (m *Monitor) observeCluster(ctx context.Context) *observation {
 
 func (m *Monitor) describeRefusal() string {
 	if refusal := m.config.Replica.GetStatus().Refusal; refusal != nil {
+		return refusal.Error()
+	}
+	if refusal := m.config.CheckDiskSpace(); refusal != nil {
 		return refusal.Error()
 	}
 	return ""

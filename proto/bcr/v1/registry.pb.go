@@ -4118,8 +4118,10 @@ type GetReplicaStatusResponse struct {
 	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The threshold of attestors has confirmed no head to this replica in the last 30 s, so no current verdict is clean.
 	SourceUnconfirmed bool `protobuf:"varint,20,opt,name=source_unconfirmed,json=sourceUnconfirmed,proto3" json:"source_unconfirmed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The replica's disk has less free space than its reserve. New claims and transfers need a majority of voters without that.
+	DiskNearlyFull bool `protobuf:"varint,21,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetReplicaStatusResponse) Reset() {
@@ -4246,6 +4248,13 @@ func (x *GetReplicaStatusResponse) GetVersion() string {
 func (x *GetReplicaStatusResponse) GetSourceUnconfirmed() bool {
 	if x != nil {
 		return x.SourceUnconfirmed
+	}
+	return false
+}
+
+func (x *GetReplicaStatusResponse) GetDiskNearlyFull() bool {
+	if x != nil {
+		return x.DiskNearlyFull
 	}
 	return false
 }
@@ -4906,7 +4915,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x03(\v2\x15.bcr.v1.VerdictChangeR\achanges\x12#\n" +
 	"\rpending_count\x18\x04 \x01(\rR\fpendingCount\x124\n" +
 	"\x16clean_verdicts_current\x18\x05 \x01(\bR\x14cleanVerdictsCurrent\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\xef\x03\n" +
+	"\x17GetReplicaStatusRequest\"\x99\x04\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
@@ -4923,7 +4932,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
 	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\x12\x18\n" +
 	"\aversion\x18\r \x01(\tR\aversion\x12-\n" +
-	"\x12source_unconfirmed\x18\x14 \x01(\bR\x11sourceUnconfirmed\"n\n" +
+	"\x12source_unconfirmed\x18\x14 \x01(\bR\x11sourceUnconfirmed\x12(\n" +
+	"\x10disk_nearly_full\x18\x15 \x01(\bR\x0ediskNearlyFull\"n\n" +
 	"\x16StreamDecisionsRequest\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.bcr.v1.CursorR\x04from\x120\n" +
 	"\x14through_commit_index\x18\x02 \x01(\x04R\x12throughCommitIndex\"l\n" +
