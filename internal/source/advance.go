@@ -131,7 +131,7 @@ func (s *Source) publishCheckpoint(ctx context.Context, onProgress func(index.Pr
 	if err := s.indexCommittedBlocks(ctx, onProgress); err != nil {
 		return err
 	}
-	nextHeight := s.Headers.NextHeight()
+	nextHeight := s.Headers.NextCurrentHeight()
 	if s.awaitsAttestors.Load() {
 		nextHeight = s.Index.NextHeight()
 	}

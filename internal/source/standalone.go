@@ -65,7 +65,7 @@ func (a *StandaloneAttestor) CheckReady() error {
 	if reason := a.GetStallReason(); reason != "" {
 		return errors.New(reason)
 	}
-	return cmp.Or(a.Headers.CheckCovered(a.Headers.Source().FirstHeight), a.signer.CheckSigned(), a.checkProgress())
+	return cmp.Or(a.Headers.CheckCovered(a.Headers.Source().FirstHeight), a.signer.CheckSigned(), a.signer.CheckHeadTime(), a.checkProgress())
 }
 
 // Run follows the chain with extendLog until ctx ends.

@@ -54,7 +54,7 @@ func New(keys []ed25519.PrivateKey, log *headerlog.Log, statePath string) (*Atte
 
 // SignCheckpoint implements Signer. It signs for any epoch, because the headers are the same in all of them.
 func (a *Attestor) SignCheckpoint(_ context.Context, attestorEpoch, height uint64) (ledger.SignedCheckpoint, error) {
-	if nextHeight := a.log.NextHeight(); nextHeight > a.log.Source().FirstHeight {
+	if nextHeight := a.log.NextCurrentHeight(); nextHeight > a.log.Source().FirstHeight {
 		height = min(height, nextHeight-1)
 	}
 	checkpoint, err := a.prepareCheckpoint(attestorEpoch, height)
@@ -98,6 +98,16 @@ func (a *Attestor) CheckSigned() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.reproduceSigned()
+}
+
+// CheckHeadTime returns an error while the attestor cannot sign its head, because that is dated in the future.
+func (a *Attestor) CheckHeadTime() error {
+	nextHeight := a.log.NextCurrentHeight()
+	if nextHeight <= a.log.Source().FirstHeight {
+		return nil
+	}
+	header, err := a.log.ReadHeader(nextHeight - 1)
+	return cmp.Or(err, ledger.CheckNotInFuture(header.Height, header.Timestamp, time.Now()))
 }
 
 // reproduceSigned is CheckSigned for a caller that holds mutex.

@@ -25,10 +25,10 @@ type headReading struct {
 	superseded chan struct{}
 }
 
-// RecordHeadReading tells the attestor that a poll of the chain, which began at beganAt, found the last header of the
-// log to be the finalized head. The goroutine that appends to the log calls it.
+// RecordHeadReading tells the attestor that a poll of the chain, which began at beganAt, found the last current header of
+// the log to be the finalized head. The goroutine that appends to the log calls it.
 func (a *Attestor) RecordHeadReading(beganAt time.Time) {
-	if nextHeight := a.log.NextHeight(); nextHeight > a.log.Source().FirstHeight {
+	if nextHeight := a.log.NextCurrentHeight(); nextHeight > a.log.Source().FirstHeight {
 		close(a.reading.Swap(&headReading{height: nextHeight - 1, beganAt: beganAt, superseded: make(chan struct{})}).superseded)
 	}
 }
@@ -51,7 +51,12 @@ func (a *Attestor) ConfirmHead(ctx context.Context, challenge ledger.HeadChallen
 	}
 }
 
+// hasSignedAbove is false while the log exceeds the head of a clock-driven chain. A signature from before a correction of the
+// clock does not show that its block exists yet.
 func (a *Attestor) hasSignedAbove(height uint64) bool {
+	if a.log.NextCurrentHeight() < a.log.NextHeight() {
+		return false
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.highestSigned != nil && a.highestSigned.Height > height

@@ -10,9 +10,24 @@ import (
 // extendBatchSize is the most headers that a crash during ExtendLog loses.
 const extendBatchSize = 1 << 17
 
+// clockDrivenChain is a chain whose head follows the local clock. Its blocks never change, but its head falls when the clock does.
+type clockDrivenChain interface{ IsClockDriven() bool }
+
+// NextCurrentHeight returns the height after the chain's head, or NextHeight if that is lower. The log exceeds the head only
+// if it was extended from a clock-driven chain while the clock was ahead.
+func (l *Log) NextCurrentHeight() uint64 {
+	if nextHeight := l.clockNextHeight.Load(); nextHeight != nil {
+		return min(*nextHeight, l.NextHeight())
+	}
+	return l.NextHeight()
+}
+
 // ExtendLog computes the headers of the blocks below nextHeight that the log lacks, on all cores, and appends
 // them in batches. It calls onProgress after each batch.
 func (l *Log) ExtendLog(ctx context.Context, blocks ledger.BlockReader, nextHeight uint64, onProgress func()) error {
+	if chain, hasMethod := blocks.(clockDrivenChain); hasMethod && chain.IsClockDriven() {
+		l.clockNextHeight.Store(&nextHeight)
+	}
 	for l.NextHeight() < nextHeight {
 		headers := make([]ledger.Header, min(nextHeight-l.NextHeight(), extendBatchSize))
 		if err := l.computeHeaders(ctx, blocks, headers); err != nil {

@@ -49,6 +49,8 @@ type Log struct {
 	statePath      string
 	headers, nodes recordFile
 	state          atomic.Pointer[state]
+	// clockNextHeight is the nextHeight of the latest ExtendLog from a clock-driven chain, or nil.
+	clockNextHeight atomic.Pointer[uint64]
 }
 
 // Open opens or creates the log of source in directory, to which the caller has exclusive access.

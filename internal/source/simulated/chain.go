@@ -86,6 +86,9 @@ func (c *Chain) Sync(context.Context) (nextHeight uint64, isBehind bool, err err
 	return max(c.config.BlockCount, elapsedMs/c.config.BlockIntervalMs+1), false, nil
 }
 
+// IsClockDriven tells a header log that the result of Sync falls when the clock is set back.
+func (c *Chain) IsClockDriven() bool { return true }
+
 // ReadBlock computes the block at height, which may lie in the future. It allocates only to grow block.
 func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 	block.Height = height
