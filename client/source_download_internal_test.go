@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
+	"net/http/httputil"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -71,4 +73,32 @@ func TestSourceDownloadContinuesWhileItMakesProgress(t *testing.T) {
 			})
 		})
 	}
+}
+
+// chunkedServer decodes the responses of next as HTTP/1.1 chunks.
+type chunkedServer struct{ next *throttledServer }
+
+func (s chunkedServer) Do(request *http.Request) (*http.Response, error) {
+	response, err := s.next.Do(request)
+	response.Body = io.NopCloser(httputil.NewChunkedReader(response.Body))
+	return response, err
+}
+
+func TestSteadyChunkedDownloadIsNotRepeated(t *testing.T) {
+	content, err := proto.Marshal(&bcrv1.PrepareClaimResponse{ProvenMembers: make([]byte, 1_000_000)})
+	require.NoError(t, err)
+	var encoded bytes.Buffer
+	writer := httputil.NewChunkedWriter(&encoded)
+	_, err = writer.Write(content)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	synctest.Test(t, func(t *testing.T) {
+		server := &throttledServer{content: encoded.Bytes(), bytesPerSecond: 5000}
+		sources := NewSourceSet(newSourceClient(chunkedServer{server}, "http://source.invalid"))
+		_, _, err := CallSourcesWithTimeout(t.Context(), sources, 0, func(ctx context.Context, source Source) (any, error) {
+			return source.PrepareClaim(ctx, &bcrv1.PrepareClaimRequest{})
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, server.requestCount.Load())
+	})
 }

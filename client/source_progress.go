@@ -1,12 +1,13 @@
 package client
 
 import (
-	"io"
 	"net/http"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 )
 
 // progressKey is the context key of a progressFunc.
@@ -21,22 +22,9 @@ type progressClient struct{ next connect.HTTPClient }
 func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.next.Do(request)
 	if reportProgress, isSet := request.Context().Value(progressKey{}).(progressFunc); isSet && err == nil && response.StatusCode == http.StatusOK {
-		response.Body = progressBody{response.Body, reportProgress}
+		response.Body = upload.ReportReads(response.Body, reportProgress)
 	}
 	return response, err
-}
-
-type progressBody struct {
-	io.ReadCloser
-	reportProgress progressFunc
-}
-
-func (b progressBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	if count > 0 {
-		b.reportProgress(count)
-	}
-	return count, err
 }
 
 // downloadTimer expires after sourceCallTimeout. Received bytes postpone that, to at most sourceCallTimeout after the last one.
