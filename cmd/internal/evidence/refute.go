@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,10 +19,8 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// denialTimeout is how long the other sources have to find an omission once one has found none.
-const denialTimeout = 5 * time.Second
-
-// findOmissions returns the verified omissions from stored that the first source to find any has proven.
+// findOmissions returns the verified omissions from stored that the first source to find any has proven. There are none if
+// a source finds none and the others fail. A source that is still searching at the timeout may yet find one, which is an error.
 func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceClient, sources *client.SourceSet, stored *bcrv1.GetClaimResponse) ([]*bcrv1.EventProof, error) {
 	state, stateErr := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
@@ -33,22 +30,23 @@ func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceCli
 	if err := cmp.Or(stateErr, identityErr, checkpointErr, scopeErr); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var isDenied atomic.Bool
+	var isDenied, hasTimedOut atomic.Bool
 	proofs, _, err := client.CallSourcesWithTimeout(ctx, sources, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
 		response, err := source.FindOmissions(ctx, request)
 		if err != nil {
+			// A repeat is canceled without a cause once its source has answered.
+			if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.Canceled) {
+				hasTimedOut.Store(true)
+			}
 			return nil, err
 		}
 		if len(response.GetProofs()) == 0 {
 			isDenied.Store(true)
-			time.AfterFunc(denialTimeout, cancel)
 			return nil, errors.New("the source finds no omission")
 		}
 		return response.GetProofs(), scope.VerifyOmissions(identity, checkpoint, stored.GetPositions(), response.GetProofs())
 	})
-	if err != nil && isDenied.Load() {
+	if err != nil && isDenied.Load() && !hasTimedOut.Load() && ctx.Err() == nil {
 		return nil, nil
 	}
 	return proofs, err
