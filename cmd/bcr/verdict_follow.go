@@ -15,11 +15,12 @@ import (
 
 // followBook returns nil after an interrupt.
 func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy, entries []book.Entry) error {
-	follower := book.Follower{FollowVerdicts: registry.FollowVerdicts, Policy: requirement, Format: f.getFormat(command), CursorPath: f.cursorPath}
-	if !f.listsOutageWallets {
-		follower.FollowVerdicts = func(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
-			return registry.FollowBook(ctx, request, follower.IsInOutage(), handle)
-		}
+	follower := book.Follower{Policy: requirement, Format: f.getFormat(command), CursorPath: f.cursorPath}
+	follower.FollowVerdicts = func(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+		return registry.FollowBook(ctx, request, follower.IsInOutage(), handle)
+	}
+	if f.listsOutageWallets {
+		follower.FollowAfterOutage = registry.FollowVerdicts
 	}
 	output := command.OutOrStdout()
 	if f.outputPath != "" && f.outputPath != standardStreamPath {

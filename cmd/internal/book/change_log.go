@@ -29,7 +29,7 @@ func (f *Follower) PrepareOutput(ctx context.Context, file *os.File) error {
 	}
 	suffix, err := f.readMissingSuffix(file.Name())
 	if err != nil {
-		return fmt.Errorf("check the last row of the output: %w", err)
+		return fmt.Errorf("--cursor must read the output file, to end a row that a crash truncated: %w", err)
 	}
 	if _, err := file.Seek(0, io.SeekEnd); err != nil {
 		return err

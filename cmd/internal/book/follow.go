@@ -21,7 +21,10 @@ import (
 type Follower struct {
 	// FollowVerdicts is that of a client.Client, or its FollowBook with the result of IsInOutage.
 	FollowVerdicts func(context.Context, *bcrv1.StreamVerdictsRequest, func(*bcrv1.StreamVerdictsResponse) error) error
-	Policy         *bcrv1.Policy
+	// FollowAfterOutage, unless nil, replaces FollowVerdicts once the output has no unended outage. A follower that reports
+	// outages for each wallet thus still ends one that an earlier run reported for the whole book.
+	FollowAfterOutage func(context.Context, *bcrv1.StreamVerdictsRequest, func(*bcrv1.StreamVerdictsResponse) error) error
+	Policy            *bcrv1.Policy
 	Format
 	// CursorPath, unless empty, is the file from which a later run knows what this one has reported.
 	CursorPath string
@@ -66,12 +69,25 @@ func (f Follower) WriteChanges(ctx context.Context, entries []Entry, output io.W
 	if err := writer.recoverOutage(); err != nil {
 		return err
 	}
-	request := &bcrv1.StreamVerdictsRequest{Wallets: make([]string, len(writer.wallets)), Cursors: make([]uint64, len(writer.wallets))}
-	for i, wallet := range writer.wallets {
-		request.Wallets[i], request.Cursors[i] = hexfield.FormatAddress(wallet), writer.getWalletCursor(i)
+	if f.FollowAfterOutage == nil {
+		return f.FollowVerdicts(ctx, writer.buildRequest(), writer.writeResponse)
 	}
-	request.Policy = AdvanceLenderClock(f.Policy)
-	return f.FollowVerdicts(ctx, request, writer.writeResponse)
+	if f.IsInOutage() {
+		if err := writer.followUntilOutageEnds(ctx); err != nil {
+			return err
+		}
+	}
+	return f.FollowAfterOutage(ctx, writer.buildRequest(), writer.writeResponse)
+}
+
+// buildRequest returns the request that resumes after the rows that have been written.
+func (w *changeWriter) buildRequest() *bcrv1.StreamVerdictsRequest {
+	request := &bcrv1.StreamVerdictsRequest{Wallets: make([]string, len(w.wallets)), Cursors: make([]uint64, len(w.wallets))}
+	for i, wallet := range w.wallets {
+		request.Wallets[i], request.Cursors[i] = hexfield.FormatAddress(wallet), w.getWalletCursor(i)
+	}
+	request.Policy = AdvanceLenderClock(w.Policy)
+	return request
 }
 
 // getWalletCursor returns the cursor that all entries of a wallet have, or else 0, for which the registry reports its current verdict.

@@ -1,6 +1,8 @@
 package book
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,6 +38,25 @@ func (w *changeWriter) recoverOutage() error {
 		Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND,
 		Remedy: "the previous run failed while it reported an outage: wait until this one is current",
 	})
+}
+
+// followUntilOutageEnds calls FollowVerdicts, and returns nil once the end of the current outage is written.
+func (w *changeWriter) followUntilOutageEnds(ctx context.Context) error {
+	errEnded := errors.New("the outage has ended")
+	err := w.FollowVerdicts(ctx, w.buildRequest(), func(response *bcrv1.StreamVerdictsResponse) error {
+		if err := w.writeResponse(response); err != nil || w.IsInOutage() {
+			return err
+		}
+		return errEnded
+	})
+	switch {
+	case !errors.Is(err, errEnded):
+		return err
+	case w.IsInOutage(): // Another stream has started the next outage.
+		return w.followUntilOutageEnds(ctx)
+	default:
+		return nil
+	}
 }
 
 // writeOutage writes the row without a wallet that starts or ends an outage.
