@@ -16,11 +16,13 @@ const maxStreamTimeoutMs = 60_000;
 const streamProbeDelayMs = 750;
 /** About 1 Mbit/s. */
 const minUploadBytesPerMs = 128;
+/** A download from a source that sustains this rate does not time out. */
+const minDownloadBytesPerMs = 1;
 /** A longer upload is not cut off at the retry timeout, because it could then never finish on a slow link. */
 const maxBoundedUploadMs = 1000;
 
 export interface FailoverOptions {
-  /** Bounds a call's first attempt, and grows by half after each timeout. Uploading members adds to it. Default 3 s. */
+  /** Bounds a call's first attempt, and grows by half after each timeout. Uploads and downloads from a source add to it. Default 3 s. */
   attemptTimeoutMs?: number;
   /**
    * The time after which a call, or a stream without a response, starts no further attempt. Default 15 s. A call first tries
@@ -132,7 +134,12 @@ export class FailoverTransport implements Transport {
       try {
         if (!refusingServers.has(server)) {
           const attemptTimeoutMs = Math.max(Math.ceil(Math.min(timeoutMs, deadline - performance.now())), 1);
-          const response = await server.transport.unary(method, attempt.signal, attemptTimeoutMs, header, input);
+          const response =
+            method.parent === SourceService
+              ? await this.#callSource(server, attempt, attemptTimeoutMs, (transport) =>
+                  transport.unary(method, attempt.signal, getRemainingMs(callDeadline), header, input),
+                )
+              : await server.transport.unary(method, attempt.signal, attemptTimeoutMs, header, input);
           recordAnswer(server);
           if (!hasUnconfirmedVerdict(response.message)) return response;
           unconfirmed = response;
@@ -156,6 +163,30 @@ export class FailoverTransport implements Transport {
     }
     if (unconfirmed) return unconfirmed;
     throw mayBeApplied ? getWriteOutcome(lastFailure) : lastFailure;
+  }
+
+  /** Aborts attempt after timeoutMs. Received bytes postpone that, to at most timeoutMs after the last one. */
+  async #callSource<Result>(
+    server: Server,
+    attempt: AbortController,
+    timeoutMs: number,
+    call: (transport: Transport) => Promise<Result>,
+  ): Promise<Result> {
+    const expireAttempt = () => attempt.abort(new ConnectError("the operation timed out", Code.DeadlineExceeded));
+    let deadline = performance.now() + timeoutMs;
+    let timer = setTimeout(expireAttempt, timeoutMs);
+    const extendDeadline = (byteCount: number) => {
+      if (attempt.signal.aborted) return;
+      server.heardAt = performance.now();
+      deadline = Math.min(deadline + byteCount / minDownloadBytesPerMs, server.heardAt + timeoutMs);
+      clearTimeout(timer);
+      timer = setTimeout(expireAttempt, Math.max(deadline - server.heardAt, 0));
+    };
+    try {
+      return await call(this.#servers.createTransport(server.url, extendDeadline));
+    } finally {
+      clearTimeout(timer);
+    }
   }
 
   /** Opens a stream on the current server, without failover. */
@@ -245,6 +276,11 @@ export class FailoverTransport implements Transport {
       endUpload(false, false);
     }
   }
+}
+
+/** Returns undefined for an infinite deadline, and otherwise at least 1. */
+function getRemainingMs(deadline: number): number | undefined {
+  return deadline === Infinity ? undefined : Math.max(Math.ceil(deadline - performance.now()), 1);
 }
 
 function hasUnconfirmedVerdict(response: object): boolean {

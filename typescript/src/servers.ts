@@ -28,31 +28,41 @@ export interface Server {
 export class ServerSet {
   readonly #servers: Server[];
   readonly #fetch: typeof fetch;
+  readonly #registryId?: string;
   /** The server that wins a tie, so that sequential calls stay with it. */
   current: Server;
 
   constructor(urls: readonly string[], customFetch?: typeof fetch, registryId?: string) {
-    const setRegistryId: Interceptor = (next) => (request) => {
-      if (registryId) request.header.set("Bcr-Registry-Id", registryId);
-      return next(request);
-    };
+    this.#registryId = registryId;
     // Neither mode follows a redirect, but under Connect's "error", Node.js ignores an abort after a garbage collection.
     this.#fetch = (input, init) =>
       (customFetch ?? fetch)(input, init?.redirect === "error" ? { ...init, redirect: "manual" } : init);
     this.#servers = urls.map((url) => ({
       url,
-      transport: createConnectTransport({
-        baseUrl: url,
-        useBinaryFormat: true,
-        interceptors: [setRegistryId],
-        fetch: (input, init) => this.#fetchFromApi(url, input, init),
-      }),
+      transport: this.createTransport(url),
       attemptCount: 0,
       avoidedUntil: 0,
       heardAt: -Infinity,
       silentAt: -Infinity,
     }));
     this.current = this.#servers[Math.floor(Math.random() * urls.length)];
+  }
+
+  /** Returns a transport to url, which passes the size of each received part of a successful response to onData. */
+  createTransport(url: string, onData?: (byteCount: number) => void): Transport {
+    const setRegistryId: Interceptor = (next) => (request) => {
+      if (this.#registryId) request.header.set("Bcr-Registry-Id", this.#registryId);
+      return next(request);
+    };
+    return createConnectTransport({
+      baseUrl: url,
+      useBinaryFormat: true,
+      interceptors: [setRegistryId],
+      fetch: async (input, init) => {
+        const response = await this.#fetchFromApi(url, input, init);
+        return onData ? reportDownload(response, onData) : response;
+      },
+    });
   }
 
   async #fetchFromApi(serverUrl: string, input: RequestInfo | URL, init?: RequestInit): Promise<Response> {
@@ -135,6 +145,17 @@ export class ServerSet {
     await this.#fetch(`${server.url.replace(/\/$/, "")}/readyz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
     server.heardAt = performance.now();
   }
+}
+
+function reportDownload(response: Response, onData: (byteCount: number) => void): Response {
+  if (response.status !== 200 || !response.body) return response;
+  const counter = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, controller) {
+      onData(chunk.length);
+      controller.enqueue(chunk);
+    },
+  });
+  return new Response(response.body.pipeThrough(counter), response);
 }
 
 export function recordAnswer(server: Server): void {

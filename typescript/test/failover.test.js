@@ -8,6 +8,7 @@ import {
   createSource,
   ErrorDetailSchema,
   GetVerdictResponseSchema,
+  PrepareClaimResponseSchema,
   Reason,
   StreamVerdictsResponseSchema,
   VerdictReason,
@@ -193,3 +194,27 @@ test("followVerdicts reports an unconfirmed verdict only after it has tried ever
   const client = new Client({ replicaUrls: sevenUrls, fetch });
   await assert.rejects(client.followVerdicts([`0x${"1".repeat(40)}`], { nowTimestamp: 0n }, { onChange }), /after 7 replicas/);
 });
+
+for (const [name, chunkBytes, stallOffset, isCompleted] of [
+  ["a steady download from a source outlasts the attempt timeout", 2000, Infinity, true],
+  ["a stalled download from a source times out", 2000, 4000, false],
+  ["a download from a source below 1 kB/s times out", 1, Infinity, false],
+]) {
+  test(name, async () => {
+    const provenMembers = new Uint8Array(60_000);
+    const content = toBinary(PrepareClaimResponseSchema, create(PrepareClaimResponseSchema, { provenMembers }));
+    const fetch = async (_, { signal }) => {
+      let offset = 0;
+      const pull = async (controller) => {
+        await sleep(offset < stallOffset ? 100 : 60_000, undefined, { signal });
+        controller.enqueue(content.subarray(offset, offset + chunkBytes));
+        offset += chunkBytes;
+        if (offset >= content.length) controller.close();
+      };
+      return new Response(new ReadableStream({ pull }), { headers: { "Content-Type": "application/proto" } });
+    };
+    const call = createSource(["http://a.invalid"], { fetch, attemptTimeoutMs: 2000, retryTimeoutMs: 0 }).prepareClaim({});
+    if (isCompleted) assert.equal((await call).provenMembers.length, provenMembers.length);
+    else await assert.rejects(call, { reason: Reason.UNAVAILABLE, message: /timed out/ });
+  });
+}
