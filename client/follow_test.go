@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -139,4 +141,38 @@ func TestOutageEndsWhileOnlyWalletsThatAreNotCleanArePending(t *testing.T) {
 		})
 		require.ErrorIs(t, err, expected)
 	}
+}
+
+// pendingReplica reports an unconfirmed verdict, and then heartbeats with a wallet that is always pending.
+type pendingReplica struct {
+	bcrv1connect.UnimplementedRegistryServiceHandler
+	streamCount *atomic.Int64
+}
+
+func (r pendingReplica) StreamVerdicts(ctx context.Context, _ *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
+	change := &bcrv1.VerdictChange{Wallets: followedWallets[:1], Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED}
+	if r.streamCount.Add(1) > 2 {
+		change = &bcrv1.VerdictChange{Wallets: followedWallets[:1], Kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN}
+	}
+	response := &bcrv1.StreamVerdictsResponse{PendingCount: 1, CleanVerdictsCurrent: true, Changes: []*bcrv1.VerdictChange{change}}
+	for stream.Send(response) == nil && wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		response.Changes = nil
+	}
+	return nil
+}
+
+func TestFollowerLeavesAnUnconfirmedReplicaWhileAWalletIsPending(t *testing.T) {
+	t.Parallel()
+	_, handler := bcrv1connect.NewRegistryServiceHandler(pendingReplica{streamCount: new(atomic.Int64)})
+	registry := newClient(t, client.Config{ReplicaURLs: []string{startServer(t, handler), startServer(t, handler)}, AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	errClean := errors.New("received a clean verdict")
+	err := registry.FollowVerdicts(ctx, &bcrv1.StreamVerdictsRequest{Wallets: followedWallets}, func(response *bcrv1.StreamVerdictsResponse) error {
+		if changes := response.GetChanges(); len(changes) > 0 && changes[0].GetKind() == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+			return errClean
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errClean)
 }
