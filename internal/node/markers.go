@@ -20,7 +20,7 @@ func (n *node) loadMarkers() (err error) {
 		return fmt.Errorf("read the markers: %w", err)
 	}
 	if n.isOperatorTokenRetired {
-		n.config.Logger.Error("the genesis file has a retired operator token, so the replica refuses the operator's commands; "+
+		n.config.Logger.Error("the genesis file has a retired operator token, so the replica refuses the operator's commands; " +
 			"install the current file, or run bcr rotate token")
 	} else if err := markers.RecordToken(tokenHash); err != nil {
 		n.config.Logger.Error("cannot record the operator token; make the replica directory writable", "error", err)

@@ -32,7 +32,7 @@ func (c *memoryCluster) isServing(index int) bool {
 	return err == nil
 }
 
-func TestUnreadableStateIsReplacedOnlyWhileOthersHaveAQuorum(t *testing.T) {
+func TestUnreadableStateIsReplacedOnlyWhileAMajorityIsIntact(t *testing.T) {
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
 		runConcurrently(len(c.urls), func(index int) { c.stopReplica[index]() })
 		for index := range c.urls {
@@ -42,7 +42,7 @@ func TestUnreadableStateIsReplacedOnlyWhileOthersHaveAQuorum(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.False(t, c.isServing(0), "the states were discarded, and rebuilt from the log")
 
-		for index := 1; index < len(c.urls); index++ {
+		for index := 2; index < len(c.urls); index++ {
 			c.failsStateReads[index].Store(false)
 		}
 		time.Sleep(20 * time.Second)

@@ -29,5 +29,5 @@ func IsUnreadable(fileSystem vfs.FS, cause error) bool {
 
 // DescribeIrreplaceable returns the error for an unreadable file of directory that is kept, because it may become readable again.
 func DescribeIrreplaceable(directory string, cause error) error {
-	return fmt.Errorf("%w; the file is replaced only while the other replicas have a quorum; if the error is permanent, move %s away", cause, directory)
+	return fmt.Errorf("%w; %s is replaced only once a majority of the voters is running with intact data", cause, directory)
 }

@@ -68,6 +68,9 @@ func Open(config Config) (*Log, *Writer, error) {
 		writer.segments = append(writer.segments, file)
 	}
 	log, isIntact := replayed.buildLog()
+	for index := range writer.segments {
+		writer.segments[index].mayHoldSuffix = log.suffix != nil && !writer.segments[index].isUnreadable
+	}
 	if isIntact {
 		writer.unconfirmed = replayed.last
 	} else {

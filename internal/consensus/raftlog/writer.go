@@ -25,6 +25,8 @@ type segment struct {
 	maxIndex uint64 // no entry in the segment has a higher index
 	// isUnreadable excludes the file from reuse.
 	isUnreadable bool
+	// mayHoldSuffix keeps the file until the log is Complete again.
+	mayHoldSuffix bool
 }
 
 // Writer appends records to segment files. It belongs to one goroutine at a time.
@@ -58,12 +60,12 @@ func (w *Writer) Write(record *pb.Record) error {
 	if err := w.appendRecord(record); err != nil {
 		return w.abandonSegment(err)
 	}
-	return w.releaseSegments(record.GetBase().GetIndex())
+	return w.releaseSegments(record.GetBase().GetIndex(), record.GetComplete())
 }
 
 // releaseSegments converts the segments without an entry above baseIndex into spares, and deletes the surplus ones.
-func (w *Writer) releaseSegments(baseIndex uint64) error {
-	for w.spareCount < len(w.segments)-1 && w.segments[w.spareCount].maxIndex <= baseIndex {
+func (w *Writer) releaseSegments(baseIndex uint64, isComplete bool) error {
+	for w.spareCount < len(w.segments)-1 && w.segments[w.spareCount].maxIndex <= baseIndex && (isComplete || !w.segments[w.spareCount].mayHoldSuffix) {
 		w.spareCount++
 	}
 	isUnreadable := func(spare segment) bool { return spare.isUnreadable }

@@ -32,9 +32,13 @@ func (s *Store) replayUnreadableSegment(start location) error {
 		return err
 	}
 	defer file.Close()
-	hasReadError, keepUntilIndex := false, uint64(0)
+	var replayed progress
+	if err := s.index.readValue([]byte(progressKey), &replayed); err != nil {
+		return err
+	}
+	hasReadError, keepUntilIndex := false, replayed.MaxKeepUntilIndex
 	err = scanRecords(file, start.Offset, func(offset int64, header recordHeader) error {
-		keepUntilIndex = header.keepUntilIndex
+		keepUntilIndex = max(keepUntilIndex, header.keepUntilIndex)
 		err := s.addMissingRecord(header.claimID, location{start.Segment, offset})
 		if errors.Is(err, ErrCorrupt) {
 			hasReadError = hasReadError || errors.Is(err, syscall.EIO)
