@@ -16,3 +16,6 @@ swept. `--force` ends a series deliberately.
 
 **Failed attempt.** The first fix let any series without a claim be retired, and a waiting upgrade took a retired history series for a finished one
 (`retired-history-lets-upgrade-end-clean`, from the retest; `TestUnfinishedHistoryIsNeitherRetiredNorTakenForCoverage`). It also accepted a successor whose window exceeds the default `max_age`.
+
+**After a deep unfreeze.** The check also took a series that had lost all of its claims for one that never had any, and let it be retired. A later tester, also a model,
+found that. `Series.retraction_count` now tells them apart (`TestSeriesThatLostAllClaimsIsRetiredOnlyIfAnotherCoversItsBlocks`).

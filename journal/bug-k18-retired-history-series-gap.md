@@ -13,3 +13,7 @@ Found by an independent tester, a model. Reproduction: `k18-retired-history-seri
 
 **Cost.** One field in the state and one in the API. A gap that an earlier release left still needs `bcr series add --first-height 0`, because that release did
 not record the series' end.
+
+**A lost tail.** For the same reason, a retired series whose last claims such a release had removed showed no gap, and the upgrade step seemed not to apply. Wallets stayed
+`UNKNOWN`. A later tester, also a model, suspected it, and an unfreeze under v0.4.0 reproduced it. `bcr series list` now names a retired series that has lost coverage
+and ends below its successors (`TestLostTailOfARetiredSeriesIsReportedUntilItsSuccessorIsAdjacent`).

@@ -45,7 +45,11 @@ func newListSeriesCommand(flags *clusterFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(command, response, display.FormatSeriesList(response))
+			lostTails, err := successor.DescribeLostTails(response)
+			if err != nil {
+				return err
+			}
+			return printResult(command, response, display.FormatSeriesList(response)+lostTails)
 		},
 	}
 }

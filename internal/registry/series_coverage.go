@@ -212,7 +212,7 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 
 // describeSeries returns the API form of series without its definition.
 func describeSeries(series *registrypb.Series, ranges []SeriesRange) *bcrv1.Series {
-	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired(), AcceptsRepairs: acceptsRepairs(series)}
+	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired(), AcceptsRepairs: acceptsRepairs(series), RetractionCount: series.GetRetractionCount()}
 	tip := claim.Bound{Height: series.GetFirstHeight()}
 	for _, run := range listRuns(series) {
 		if run.isSkipped {

@@ -56,10 +56,13 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 	index := slices.IndexFunc(listed.GetSeries(), func(series *bcrv1.Series) bool {
 		return !series.GetRetired() && series.GetDefinition().GetName() == name
 	})
-	if err != nil || index < 0 || listed.GetSeries()[index].TipHeight == nil && !IsHistory(name) {
+	if err != nil || index < 0 {
 		return true, err
 	}
 	retiring := listed.GetSeries()[index]
+	if retiring.TipHeight == nil && retiring.GetRetractionCount() == 0 && !IsHistory(name) {
+		return true, nil // It has never covered a block, so no verdict relies on it.
+	}
 	var successors, swept Definitions
 	for i, series := range listed.GetSeries() {
 		// Borrowers' own claims continue a history series for the lenders who require more than its successor has.
@@ -68,7 +71,7 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 		if i == index || isTooSlow || series.GetRetired() || IsHistory(all[i].Name) || isWeaker || !startsBy(all[i], listed.GetCheckpoint().GetHeight()+1) {
 			continue
 		}
-		isAdjacent := len(series.GetGaps()) == 0 && startsBy(all[i], retiring.GetTipHeight()+1)
+		isAdjacent := len(series.GetGaps()) == 0 && startsBy(all[i], getEndHeight(retiring))
 		if successors = append(successors, all[i]); isAdjacent && series.GetSweptHeight() >= min(sweptHeight, retiring.GetSweptHeight()) {
 			swept = append(swept, all[i])
 		}
@@ -78,4 +81,38 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 			"add a successor first, or use --force", name)
 	}
 	return len(retiring.GetGaps()) == 0 && swept.coversTerms(all[index].Filter), nil
+}
+
+// getEndHeight returns the height at which series continues.
+func getEndHeight(series *bcrv1.Series) uint64 {
+	if series.TipHeight == nil {
+		return series.GetDefinition().GetFirstHeight()
+	}
+	return series.GetTipHeight() + 1
+}
+
+// DescribeLostTails returns one line for each retired series that lost coverage before rules version 4, and ends below the
+// series that continue it. The registry did not record its earlier end, so it lists no gap there.
+func DescribeLostTails(listed *bcrv1.ListSeriesResponse) (lines string, _ error) {
+	active, all, err := ParseDefinitions(listed)
+	if err != nil {
+		return "", err
+	}
+	for index, retired := range listed.GetSeries() {
+		if !retired.GetRetired() || retired.GetAcceptsRepairs() || retired.GetRetractionCount() == 0 || !active.coversTerms(all[index].Filter) {
+			continue
+		}
+		endHeight := getEndHeight(retired)
+		var adjacent Definitions
+		for i, series := range listed.GetSeries() {
+			if startsBy(all[i], endHeight) && (!series.GetRetired() || series.GetAcceptsRepairs() || getEndHeight(series) > endHeight) {
+				adjacent = append(adjacent, all[i])
+			}
+		}
+		if !adjacent.coversTerms(all[index].Filter) {
+			lines += fmt.Sprintf("\nRetired series %s has a gap from height %d to the start of its successor: "+
+				"run bcr series add --first-height %[2]d with the successor's --policy and --name.", all[index].Name, endHeight)
+		}
+	}
+	return lines, nil
 }

@@ -96,3 +96,37 @@ func TestUnfinishedHistoryIsNeitherRetiredNorTakenForCoverage(t *testing.T) {
 	history.FinalHeight = new(uint64(50))
 	assert.Empty(t, planned.DescribeMissingCoverage(listed, 60))
 }
+
+// describeEmptySeries returns a series that has lost all of its claims.
+func describeEmptySeries(t *testing.T, name string, firstHeight uint64) *bcrv1.Series {
+	definition := defineSeries(t, name, "spark", 10)
+	definition.FirstHeight = &firstHeight
+	return &bcrv1.Series{Definition: definition.ToProto(), RetractionCount: 1}
+}
+
+func TestSeriesThatLostAllClaimsIsRetiredOnlyIfAnotherCoversItsBlocks(t *testing.T) {
+	listed := &bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{describeEmptySeries(t, "book", 20)}, Checkpoint: &bcrv1.Checkpoint{Height: 60}}
+	_, err := CheckRetirement(listed, "book", 60)
+	require.ErrorContains(t, err, "CLEAN would end")
+
+	for firstHeight, expected := range map[uint64]bool{20: true, 21: false} {
+		listed.Series = append(listed.Series[:1], describeEmptySeries(t, "book.v2", firstHeight))
+		isSwept, err := CheckRetirement(listed, "book", 60)
+		require.NoError(t, err)
+		assert.Equal(t, expected, isSwept, "the successor starts at height %d", firstHeight)
+	}
+}
+
+func TestLostTailOfARetiredSeriesIsReportedUntilItsSuccessorIsAdjacent(t *testing.T) {
+	retired := describeEmptySeries(t, "book", 20)
+	retired.Retired, retired.TipHeight = true, new(uint64(39))
+	describeTails := func(successorHeight uint64) string {
+		lines, err := DescribeLostTails(&bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{retired, describeEmptySeries(t, "book.v2", successorHeight)}})
+		require.NoError(t, err)
+		return lines
+	}
+	assert.Contains(t, describeTails(41), "book has a gap from height 40")
+	assert.Empty(t, describeTails(40))
+	retired.AcceptsRepairs = true
+	assert.Empty(t, describeTails(41), "the registry lists that gap, and keepers repair it")
+}

@@ -113,6 +113,8 @@ type Series struct {
 	Retired bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The series lost coverage after its retirement, and accepts claims for its gaps, of which the last may follow tip_height.
 	AcceptsRepairs bool `protobuf:"varint,10,opt,name=accepts_repairs,json=acceptsRepairs,proto3" json:"accepts_repairs,omitempty"`
+	// The number of times that a refutation, late evidence or an unfreeze has taken coverage from the series.
+	RetractionCount uint64 `protobuf:"varint,11,opt,name=retraction_count,json=retractionCount,proto3" json:"retraction_count,omitempty"`
 	// Apart from the blocks that gaps touch, claims cover every block from first_height through each of these three: final
 	// claims, swept claims, and claims in any of these states or open. Each is absent while there is no such block.
 	FinalHeight *uint64 `protobuf:"varint,4,opt,name=final_height,json=finalHeight,proto3,oneof" json:"final_height,omitempty"`
@@ -186,6 +188,13 @@ func (x *Series) GetAcceptsRepairs() bool {
 		return x.AcceptsRepairs
 	}
 	return false
+}
+
+func (x *Series) GetRetractionCount() uint64 {
+	if x != nil {
+		return x.RetractionCount
+	}
+	return 0
 }
 
 func (x *Series) GetFinalHeight() uint64 {
@@ -296,7 +305,7 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\x04bond\x18\x03 \x01(\x04R\x04bond\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\x04R\bwindowMs\x12&\n" +
 	"\ffirst_height\x18\x05 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01B\x0f\n" +
-	"\r_first_height\"\xc0\x03\n" +
+	"\r_first_height\"\xeb\x03\n" +
 	"\x06Series\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x128\n" +
 	"\n" +
@@ -304,7 +313,8 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"definition\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x12'\n" +
 	"\x0faccepts_repairs\x18\n" +
-	" \x01(\bR\x0eacceptsRepairs\x12&\n" +
+	" \x01(\bR\x0eacceptsRepairs\x12)\n" +
+	"\x10retraction_count\x18\v \x01(\x04R\x0fretractionCount\x12&\n" +
 	"\ffinal_height\x18\x04 \x01(\x04H\x00R\vfinalHeight\x88\x01\x01\x12&\n" +
 	"\fswept_height\x18\x05 \x01(\x04H\x01R\vsweptHeight\x88\x01\x01\x12\"\n" +
 	"\n" +
