@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -79,6 +81,20 @@ func (w *Writer) DiscardBlocks(cause string) error {
 	// The checkpoint is removed last, so that the caller finds the cause again after a crash.
 	w.checkpoint.Store(nil)
 	return errors.Join(removeFilesDurably(w.directory, checkpointName), w.ResumeBlocks())
+}
+
+// DiscardUnlinkedBlocks empties an index with a block that its checkpoint does not cover, and that so may be of any chain. It goes by
+// the file names, so that no read error hides a segment.
+func (w *Writer) DiscardUnlinkedBlocks() error {
+	names, _, err := listSegmentFiles(w.directory)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	heights, _ := segment.ParseName(names[len(names)-1])
+	if bound := w.GetCheckpoint(); bound != nil && heights.Through <= bound.Height {
+		return nil
+	}
+	return w.DiscardBlocks(fmt.Sprintf("no checkpoint covers block %d", heights.Through))
 }
 
 func removeFilesDurably(directory string, names ...string) error {

@@ -25,6 +25,10 @@ func (s *Source) FindConflict(ctx context.Context, checkpoint ledger.Checkpoint)
 
 // indexAttestedBlocks indexes the blocks through attested, which is a checkpoint of the header log.
 func (s *Source) indexAttestedBlocks(ctx context.Context, attested ledger.Checkpoint, attestors ledger.AttestorSet, onProgress func(index.Progress)) error {
+	// Release v0.4.0 and earlier ones store no checkpoint, and the header log may have been replaced since they indexed a block.
+	if err := s.Index.DiscardUnlinkedBlocks(); err != nil {
+		return err
+	}
 	if bound := s.Index.GetCheckpoint(); bound == nil || attested.Height >= bound.Height {
 		if err := s.Index.SetCheckpoint(attested, attestors); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"log/slog"
@@ -66,6 +67,41 @@ func TestIndexOfAForkIsDiscardedWhenTheHeadersAreReplaced(t *testing.T) {
 			opened, err := sourcetest.Open(t, directory, sourcetest.NewChain(8))
 			require.NoError(t, err)
 			require.Zero(t, opened.Index.NextHeight())
+		})
+	}
+}
+
+func TestForkThatTheIndexCheckpointDoesNotCoverIsRebuilt(t *testing.T) {
+	for name, hasCheckpoint := range map[string]bool{"no checkpoint": false, "checkpoint below the fork": true} {
+		t.Run(name, func(t *testing.T) {
+			directory, copiedDirectory, chain := t.TempDir(), t.TempDir(), sourcetest.NewChain(8)
+			require.NoError(t, sourcetest.Build(t, directory, sourcetest.NewChain(3)).Close())
+			checkpointPath := filepath.Join(directory, "index", "checkpoint.json")
+			lowerCheckpoint, err := os.ReadFile(checkpointPath)
+			require.NoError(t, err)
+			sourcetest.CopyDirectory(t, copiedDirectory, directory)
+			require.NoError(t, sourcetest.Build(t, copiedDirectory, chain).Close())
+			require.NoError(t, sourcetest.Build(t, directory, newFork(5)).Close())
+
+			require.NoError(t, os.RemoveAll(filepath.Join(copiedDirectory, "index")))
+			sourcetest.CopyDirectory(t, filepath.Join(copiedDirectory, "index"), filepath.Join(directory, "index"))
+			checkpointPath = filepath.Join(copiedDirectory, "index", "checkpoint.json")
+			require.NoError(t, os.Remove(checkpointPath))
+			if hasCheckpoint {
+				require.NoError(t, os.WriteFile(checkpointPath, lowerCheckpoint, 0o644))
+			}
+			opened := sourcetest.Build(t, copiedDirectory, chain)
+			require.NoError(t, opened.CheckAttested(7))
+			_, err = opened.Index.Verify(t.Context(), opened.Headers.Source(), func(_ context.Context, from, through uint64, visit func(*ledger.Block) error) error {
+				for height := from; height <= through; height++ {
+					var block ledger.Block
+					if err := cmp.Or(chain.ReadBlock(height, &block), visit(&block)); err != nil {
+						return err
+					}
+				}
+				return nil
+			}, nil)
+			require.NoError(t, err)
 		})
 	}
 }
