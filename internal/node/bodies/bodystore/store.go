@@ -36,6 +36,8 @@ var (
 	ErrNotFound = errors.New("body not found")
 	// ErrCorrupt means that the stored body is damaged. Fetch it from a peer and Put it again.
 	ErrCorrupt = errors.New("corrupt body record")
+	// ErrUnreadable means that a read error may hide an intact body.
+	ErrUnreadable = errors.New("a body segment is unreadable")
 	// ErrBacklog means that too many writes are waiting for the disk. Retry after a backoff.
 	ErrBacklog = errors.New("too many body writes are waiting for the disk")
 

@@ -3,20 +3,49 @@ package bodystore
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"syscall"
 
 	"github.com/ethereum/go-ethereum/common"
 )
 
+// FindCopy is Get for a caller that decides whether a body is lost. It returns ErrNotFound only if the store has no intact
+// copy, and ErrUnreadable if a failed system call leaves that open.
+func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
+	if body, err := s.Get(claimID); err == nil {
+		return body, nil
+	}
+	// The list precedes the second lookup, because a replay adds a segment's records before it removes the segment from the list.
+	unreplayed, err := s.index.listReadErrors()
+	if err != nil {
+		return nil, err
+	}
+	body, err := s.Get(claimID)
+	switch {
+	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt):
+		return body, err
+	case errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	case len(unreplayed) > 0:
+		return nil, fmt.Errorf("%w: %s", ErrUnreadable, s.getSegmentPath(unreplayed[0].Segment))
+	}
+	return nil, ErrNotFound
+}
+
+// listReadErrors returns the location of the first read error in each segment whose records the index may lack.
+func (x *index) listReadErrors() (starts []location, err error) {
+	err = x.scanPrefix(readErrorKeyPrefix, func(key, value []byte) {
+		starts = append(starts, location{segmentNumber(binary.BigEndian.Uint32(key)), int64(binary.BigEndian.Uint64(value))})
+	})
+	return starts, err
+}
+
 // replayUnreadableSegments repeats the replay of each segment from its first read error, which may have been an outage of the disk.
 func (s *Store) replayUnreadableSegments() error {
 	s.recoveryMutex.RLock()
 	defer s.recoveryMutex.RUnlock()
-	var starts []location
-	err := s.index.scanPrefix(readErrorKeyPrefix, func(key, value []byte) {
-		starts = append(starts, location{segmentNumber(binary.BigEndian.Uint32(key)), int64(binary.BigEndian.Uint64(value))})
-	})
+	starts, err := s.index.listReadErrors()
 	for _, start := range starts {
 		err = errors.Join(err, s.replayUnreadableSegment(start))
 	}

@@ -32,6 +32,22 @@ func TestBodiesOfUnreadableSegmentAreReplaceable(t *testing.T) {
 	store.requireRange(0, 25)
 }
 
+func TestFindCopyReportsNoAbsenceWhileASegmentIsUnindexed(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openStore(t, disk)
+	store.putRange(0, 25, 1)
+	require.NoError(t, store.Close())
+	require.NoError(t, disk.RemoveAll(store.index.directory))
+	store.openFiles(failReads(disk, store.getSegmentPath(1)))
+	_, err := store.FindCopy(makeClaimID(0))
+	require.ErrorIs(t, err, ErrUnreadable)
+
+	require.NoError(t, disk.Remove(store.getSegmentPath(1)))
+	require.NoError(t, store.CheckSegments())
+	_, err = store.FindCopy(makeClaimID(0))
+	require.ErrorIs(t, err, ErrNotFound)
+}
+
 func TestUnreadableIndexIsRebuilt(t *testing.T) {
 	disk := vfs.NewMem()
 	store := openStore(t, disk)

@@ -3,6 +3,7 @@ package bodysync
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -39,6 +40,32 @@ func TestCopyMissingDoesNotWaitForAReplicaThatLackedTheBody(t *testing.T) {
 	cluster.waitForCopyResult(nil)
 	require.NoError(t, cluster.replicas[3].config.Transport.Close())
 	cluster.waitForCopyResult(nil)
+}
+
+func TestCopyMissingFailsWhileTheOnlyHolderHasAReadError(t *testing.T) {
+	for name, endReadError := range map[string]func(*testReplica) error{
+		"the error ends":         func(holder *testReplica) error { holder.isUnreadable.Store(false); return nil },
+		"the file is moved away": func(holder *testReplica) error { return holder.fs.Remove(firstSegmentPath) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newCluster(t)
+			reader, holder := cluster.replicas[1], cluster.replicas[3]
+			unreadable, _ := cluster.sealClaim(3)
+			available, _ := cluster.sealClaim(2)
+			holder.isUnreadable.Store(true)
+			require.Eventually(t, func() bool {
+				err := reader.CopyMissing(t.Context())
+				return err == nil || strings.Contains(err.Error(), "replica 3 may have it") && reader.hasBody(available)
+			}, 30*time.Second, time.Millisecond)
+			require.False(t, reader.config.Store.IsLost(unreadable.ClaimID))
+			_, err := holder.getOrRepairBody(t.Context(), unreadable)
+			require.NotErrorIs(t, err, errNoCopy)
+
+			require.NoError(t, endReadError(holder))
+			cluster.waitForCopyResult(nil)
+			require.Equal(t, !holder.isUnreadable.Load(), reader.hasBody(unreadable))
+		})
+	}
 }
 
 func TestCopyMissingReplacesTheBodiesOfADeletedSegment(t *testing.T) {

@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	// errNoReachableCopy means that a majority of the replicas lack a body, and any others are disconnected.
+	// errNoReachableCopy means that a majority of the replicas supply no body, and one of them has a read error or another is disconnected.
 	errNoReachableCopy = errors.New("no reachable replica has the body")
 	// errNoCopy means that every replica lacks a body.
 	errNoCopy = fmt.Errorf("%w, and all are reachable", errNoReachableCopy)
@@ -105,8 +105,8 @@ func (s *Syncer) fetchForRepair(ctx context.Context, reference Reference) ([]byt
 // fetchBody asks the peers one at a time until one returns a body that matches the members root.
 func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout time.Duration) ([]byte, error) {
 	peers := s.config.Transport.ListPeers()
-	lackingCount := 1
-	var failure error
+	lackingCount := 1 // It includes the replicas that have a read error.
+	var failure, readErr error
 	var disconnectedIDs []uint64
 	remaining := slices.Clone(peers)
 	rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
@@ -121,6 +121,8 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 			return body, nil
 		case apierror.ReasonOf(err) == apierror.NotFound:
 			lackingCount++
+		case apierror.ReasonOf(err) == apierror.StorageFailure:
+			lackingCount, readErr = lackingCount+1, describeReadError(peerID, err)
 		case ctx.Err() != nil || s.config.Transport.IsConnected(peerID, lanes.Body):
 			failure = err
 		default:
@@ -130,14 +132,34 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 	slices.Sort(disconnectedIDs)
 	switch replicaCount := len(peers) + 1; {
 	case failure != nil:
+	case readErr != nil && lackingCount > replicaCount/2:
+		failure = readErr
 	case lackingCount == replicaCount:
-		failure = errNoCopy
+		return s.findLastCopy(reference.ClaimID)
 	case lackingCount > replicaCount/2:
 		failure = fmt.Errorf("%w, and replicas %v are unreachable", errNoReachableCopy, disconnectedIDs)
 	default:
 		failure = fmt.Errorf("only %d of %d replicas are reachable, and replicas %v are not", lackingCount, replicaCount, disconnectedIDs)
 	}
 	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)
+}
+
+// findLastCopy reads the local copy of a body that every peer lacks.
+func (s *Syncer) findLastCopy(claimID common.Hash) ([]byte, error) {
+	body, err := s.config.Store.FindCopy(claimID)
+	switch {
+	case err == nil:
+		return body, nil
+	case errors.Is(err, bodystore.ErrNotFound):
+		err = errNoCopy
+	default:
+		err = describeReadError(s.config.Transport.ID(), err)
+	}
+	return nil, fmt.Errorf("fetch the body of claim %s: %w", claimID, err)
+}
+
+func describeReadError(replicaID uint64, cause error) error {
+	return fmt.Errorf("%w, but replica %d may have it: %w; if that error is permanent, move the file away", errNoReachableCopy, replicaID, cause)
 }
 
 func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference, timeout time.Duration) ([]byte, error) {
@@ -154,9 +176,12 @@ func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Ref
 }
 
 func (s *Syncer) handleGet(_ context.Context, _ uint64, request []byte) ([]byte, error) {
-	body, err := s.config.Store.Get(common.BytesToHash(request))
-	if errors.Is(err, bodystore.ErrNotFound) || errors.Is(err, bodystore.ErrCorrupt) {
+	body, err := s.config.Store.FindCopy(common.BytesToHash(request))
+	if errors.Is(err, bodystore.ErrNotFound) {
 		return nil, apierror.New(apierror.NotFound, "%v", err)
+	}
+	if errors.Is(err, bodystore.ErrUnreadable) {
+		return nil, apierror.New(apierror.StorageFailure, "%v", err)
 	}
 	return body, err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,6 +59,8 @@ type testReplica struct {
 	*Syncer
 	fs         vfs.FS
 	isDiskFull atomic.Bool
+	// isUnreadable makes the reads of the first segment fail.
+	isUnreadable atomic.Bool
 }
 
 type testCluster struct {
@@ -75,6 +78,9 @@ func newCluster(t *testing.T) *testCluster {
 		replica.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if replica.isDiskFull.Load() && operation.Kind == errorfs.OpFileWrite {
 				return errorfs.ErrInjected
+			}
+			if replica.isUnreadable.Load() && operation.Kind == errorfs.OpFileReadAt && operation.Path == firstSegmentPath {
+				return syscall.EIO
 			}
 			return nil
 		}))
