@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,7 @@ func (a *Account) ClaimBook(
 ) error {
 	source = &SourceSet{sources: AsSourceSet(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
-	window := newBookWindow(a.client.config.AttemptTimeout)
+	window := newBookWindow(a.client.config.AttemptTimeout / 4) // The window can double before a slow call ends.
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)
 	for workerIndex := range min(bookWorkerCount, len(wallets)) {
@@ -37,10 +38,10 @@ func (a *Account) ClaimBook(
 			ctx = WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs))
 		}
 		group.Go(func() error {
-			for release := window.acquireSlot(untilFailure); release != nil; release = window.acquireSlot(untilFailure) {
+			for history.gapsDuration = new(time.Duration); window.acquireSlot(untilFailure); {
 				index := int(startedCount.Add(1)) - 1
 				if index >= len(wallets) {
-					release()
+					window.releaseSlot(0)
 					return nil
 				}
 				history.Wallet = wallets[index]
@@ -48,7 +49,7 @@ func (a *Account) ClaimBook(
 				if err := report(history.Wallet, seals, err); err != nil {
 					return err
 				}
-				release()
+				window.releaseSlot(*history.gapsDuration)
 			}
 			return ctx.Err()
 		})

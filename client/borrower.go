@@ -45,6 +45,9 @@ type History struct {
 	// DefersRenewal leaves the newest heights unclaimed while an earlier claim of the account on the wallet, with these terms,
 	// is open. ClaimHistory then returns ErrRenewalDeferred.
 	DefersRenewal bool
+
+	// gapsDuration, unless nil, receives the duration of the first GetGaps of each attempt.
+	gapsDuration *time.Duration
 }
 
 // ErrRenewalDeferred reports that every claim of a History is sealed, except one that History.DefersRenewal has withheld.
@@ -73,8 +76,11 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 		return nil, err
 	}
 	history.ThroughHeight = new(scope.ThroughHeight)
-	gapsRequest := history.newGapsRequest(registry, &scope, a.Address())
+	gapsRequest, startTime := history.newGapsRequest(registry, &scope, a.Address()), time.Now()
 	gaps, err := a.client.GetGaps(ctx, gapsRequest)
+	if history.gapsDuration != nil {
+		*history.gapsDuration = time.Since(startTime)
+	}
 	if err != nil {
 		return nil, err
 	}

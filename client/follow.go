@@ -72,7 +72,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 	}
 	// isMisconfigured describes the latest attempt at each URL.
 	isMisconfigured := make([]bool, len(client.replicas.urls))
-	for {
+	for isStarting := true; ; {
 		var handleErr error
 		openTime, isOpened := time.Now(), false
 		endUpload := func() {
@@ -84,7 +84,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
 		streamErr := readStream(streamCtx, open, request, idleTimeout+uploadTime, idleTimeout, func(response *Response) bool {
 			client.replicas.silence.recordData(target.index)
-			isOpened = true
+			isOpened, isStarting = true, false
 			if endUpload(); isProgress(response) || time.Since(openTime) > client.config.RetryTimeout {
 				stalledTime, target.failureCount = 0, 0
 			}
@@ -115,7 +115,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		}
 		// A small request is queued too, because the other streams of its book fill the link.
 		if shard, hasWallets := any(request).(*bcrv1.StreamVerdictsRequest); hasTimedOut && hasWallets {
-			queuedTime, hasSlot := client.uploads.acquireSlot(ctx, client.config.RetryTimeout-stalledTime)
+			queuedTime, hasSlot := client.uploads.acquireSlot(ctx, client.config.RetryTimeout-stalledTime, isStarting)
 			if !hasSlot {
 				return cmp.Or(ctx.Err(), error(failure))
 			}

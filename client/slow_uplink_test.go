@@ -26,10 +26,15 @@ type uplinkReplica struct {
 	bcrv1connect.UnimplementedRegistryServiceHandler
 	uploadTime  time.Duration
 	uploadCount atomic.Int64
+	// quickCount is the number of first streams that open at once, and end after their first response.
+	quickCount atomic.Int64
 }
 
 func (r *uplinkReplica) StreamVerdicts(ctx context.Context, request *bcrv1.StreamVerdictsRequest, stream *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
 	const step = 20 * time.Millisecond
+	if r.quickCount.Add(-1) >= 0 {
+		return stream.Send(new(bcrv1.StreamVerdictsResponse))
+	}
 	r.uploadCount.Add(1)
 	for remaining := r.uploadTime * time.Duration(len(request.GetWallets())) / 10_000; remaining > 0 && wait.Sleep(ctx, step) == nil; {
 		remaining -= step / time.Duration(r.uploadCount.Load())
@@ -43,8 +48,8 @@ func (r *uplinkReplica) StreamVerdicts(ctx context.Context, request *bcrv1.Strea
 }
 
 // followOverUplink returns nil once every stream has had a response.
-func followOverUplink(t *testing.T, uploadTime, retryTimeout time.Duration) error {
-	_, handler := bcrv1connect.NewRegistryServiceHandler(&uplinkReplica{uploadTime: uploadTime})
+func followOverUplink(t *testing.T, replica *uplinkReplica, retryTimeout time.Duration) error {
+	_, handler := bcrv1connect.NewRegistryServiceHandler(replica)
 	registry := newClient(t, client.Config{ReplicaURLs: []string{startServer(t, handler)}, AttemptTimeout: 500 * time.Millisecond, RetryTimeout: retryTimeout})
 	request := new(bcrv1.StreamVerdictsRequest)
 	for index := range int64(uplinkStreamCount*10_000 - 4500) {
@@ -72,12 +77,19 @@ func followOverUplink(t *testing.T, uploadTime, retryTimeout time.Duration) erro
 
 func TestFollowerStartsOnAnUplinkThatCannotCarryItsRequestsInOneTimeout(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, followOverUplink(t, time.Second, 15*time.Second))
+	require.NoError(t, followOverUplink(t, &uplinkReplica{uploadTime: time.Second}, 15*time.Second))
 }
 
 func TestQueuedStreamsFailIfNoneGetsAResponse(t *testing.T) {
 	t.Parallel()
 	startTime := time.Now()
-	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(followOverUplink(t, time.Hour, 5*time.Second)))
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(followOverUplink(t, &uplinkReplica{uploadTime: time.Minute}, 5*time.Second)))
 	require.Less(t, time.Since(startTime), 25*time.Second, "the streams have used their retry timeouts one after another")
+}
+
+func TestFollowerFailsIfTheQueueLeavesItsVerdictsOutdated(t *testing.T) {
+	t.Parallel()
+	replica := &uplinkReplica{uploadTime: time.Second}
+	replica.quickCount.Store(uplinkStreamCount)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(followOverUplink(t, replica, 3*time.Second)))
 }

@@ -20,9 +20,10 @@ type uploadQueue struct {
 	openedCount uint64
 }
 
-// acquireSlot follows a timeout. stalledTime is the part of the wait since the last upload that got a response. It returns
-// without a slot once that exceeds maxStalledTime, or when ctx ends.
-func (q *uploadQueue) acquireSlot(ctx context.Context, maxStalledTime time.Duration) (stalledTime time.Duration, hasSlot bool) {
+// acquireSlot follows a timeout. stalledTime is the time of the wait. If isStarting, the stream has no verdict that could become
+// outdated, so only the part since another upload got a response counts. It returns without a slot once stalledTime exceeds
+// maxStalledTime, or when ctx ends.
+func (q *uploadQueue) acquireSlot(ctx context.Context, maxStalledTime time.Duration, isStarting bool) (stalledTime time.Duration, hasSlot bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.extraSlotCount = 0; q.activeCount > q.extraSlotCount; {
@@ -31,7 +32,7 @@ func (q *uploadQueue) acquireSlot(ctx context.Context, maxStalledTime time.Durat
 		err := wait.Sleep(ctx, uploadQueuePollInterval)
 		q.mutex.Lock()
 		// Counting intervals instead of elapsed time excludes a pause of this process.
-		if stalledTime += uploadQueuePollInterval; q.openedCount != openedCount {
+		if stalledTime += uploadQueuePollInterval; isStarting && q.openedCount != openedCount {
 			stalledTime = 0
 		}
 		if err != nil || stalledTime > maxStalledTime {

@@ -6,7 +6,8 @@
 - **Cause:** the idle timeout of 3 s included the upload of each stream's 440 kB. All streams shared the link, timed out together, and began again.
   The TypeScript client had the same structure.
 - **Fix:** after such a timeout, a stream waits in a queue, and gets time for an upload at 128 kB/s. The queue admits one
-  stream, and one more after each quick upload. A wait in it counts toward the 15 s only while no stream gets a response.
+  stream, and one more after each quick upload. At the start, a wait in it counts toward the 15 s only while no stream gets a response.
+  Afterwards it always counts, so that no `CLEAN` stays unmonitored without an exit (`TestFollowerFailsIfTheQueueLeavesItsVerdictsOutdated`).
 - **Tests:** `TestFollowerStartsOnAnUplinkThatCannotCarryItsRequestsInOneTimeout` and its twin in `typescript/test/follow.test.js`. Both fail without the fix.
 - **Cost:** on a slow link each connection first loses one timeout. After a loss of the whole network, the streams reconnect in about log2(N) rounds instead of one.
 - **Failed attempt:** the first fix queued only requests over 256 KiB, so a book's shorter last stream kept timing out beside the queued one.

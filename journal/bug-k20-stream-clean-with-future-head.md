@@ -20,6 +20,8 @@
 - **Tests:** `TestResumedStreamReportsEachEventAfterItsCursor`, `TestStreamThatResumesFromARevokedEventReportsEveryEvent` and
   `TestFollowerResumesAfterACrashWithACursorThatReplaysEvents`.
 - **Cost:** a resumed wallet with a new event has its indexed events read once. Cursors did not change.
-- **Limits:** no stream reports an event that is proven when a later one is already the verdict. If a wallet gets a new loan while the command is stopped, all its loans get only its latest event.
+- **Limits:** no stream reports an event that is proven when a later one is already the verdict.
+- **Failed attempt:** a wallet that gained a loan resumed from 0, so its other loans got only the latest event (`new-loan-hides-missed-event-of-existing-loan`).
+  It now replays all its events (`TestNewLoanDoesNotDisableTheReplayForItsWallet`).
 - **Still open:** a verdict without an event that came and went (`TestKnownIssueResumedStreamSkipsIntermediateChanges`). It cannot be reconstructed: it depended on
   the lender's clock and on one replica's confirmations, which no state holds.

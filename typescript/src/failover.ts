@@ -216,6 +216,7 @@ export class FailoverTransport implements Transport {
     let waitStart = performance.now();
     /** Extends the wait for a first response. It is positive while the stream has a slot of #uploads. */
     let uploadMs = 0;
+    let isStarting = true;
     // A wait adds at most its timeout, because any excess is a pause of this process.
     const endWait = () => {
       stalledMs += Math.min(performance.now() - waitStart, timeoutMs + uploadMs + maxBackoffMs);
@@ -246,6 +247,7 @@ export class FailoverTransport implements Transport {
             clearTimeout(timer);
             recordAnswer(server);
             isOpened = true;
+            isStarting = false;
             endUpload(true, performance.now() - openTime < this.#attemptTimeoutMs / 4);
             if (isProgress(response) || performance.now() - openTime > this.#retryTimeoutMs) stalledMs = 0;
             yield { response, switchServer };
@@ -264,7 +266,7 @@ export class FailoverTransport implements Transport {
           if (!(failure.retryable || failure instanceof ProxyRefusal) || stalledMs >= this.#retryTimeoutMs) throw failure;
           onRetry?.(failure);
           if (hasTimedOut) {
-            const queuedMs = await this.#uploads.acquireSlot(this.#retryTimeoutMs - stalledMs, signal);
+            const queuedMs = await this.#uploads.acquireSlot(this.#retryTimeoutMs - stalledMs, isStarting, signal);
             if (queuedMs === undefined) throw failure;
             [stalledMs, waitStart, uploadMs] = [stalledMs + queuedMs, performance.now(), requestBytes / minUploadBytesPerMs];
           }

@@ -14,17 +14,17 @@ export class UploadQueue {
   #openedCount = 0;
 
   /**
-   * Follows a timeout. Returns the part of the wait since the last upload that got a response, or undefined, without a
-   * slot, once that exceeds maxStalledMs.
+   * Follows a timeout. Returns the time of the wait, or undefined, without a slot, once that exceeds maxStalledMs. If isStarting,
+   * the stream has no verdict that could become outdated, so only the part since another upload got a response counts.
    */
-  async acquireSlot(maxStalledMs: number, signal?: AbortSignal): Promise<number | undefined> {
+  async acquireSlot(maxStalledMs: number, isStarting: boolean, signal?: AbortSignal): Promise<number | undefined> {
     let stalledMs = 0;
     for (this.#extraSlotCount = 0; this.#activeCount > this.#extraSlotCount;) {
       const openedCount = this.#openedCount;
       await sleep(pollIntervalMs);
       signal?.throwIfAborted();
       // Counting intervals instead of elapsed time excludes a pause of this process.
-      stalledMs = this.#openedCount === openedCount ? stalledMs + pollIntervalMs : 0;
+      stalledMs = isStarting && this.#openedCount !== openedCount ? 0 : stalledMs + pollIntervalMs;
       if (stalledMs > maxStalledMs) return undefined;
     }
     this.#activeCount++;

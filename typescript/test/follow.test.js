@@ -120,13 +120,19 @@ test("an aborted follower closes its stream, also after a garbage collection", {
   await Promise.all(closedStreams);
 });
 
-/** Follows 4 streams whose first responses are delayed as if each request needed uploadMs on a link that all share. */
-async function followOverUplink(uploadMs, retryTimeoutMs) {
+/** Follows 4 streams whose first responses are delayed as if 10,000 wallets needed uploadMs on a link that all share. The first quickCount streams answer at once, and end. */
+async function followOverUplink(uploadMs, retryTimeoutMs, quickCount = 0) {
   const stepMs = 20;
   let uploadCount = 0;
-  const fetch = async (_, { signal }) => {
+  const fetch = async (_, { signal, body }) => {
+    if (quickCount-- > 0) return createStream({ pendingCount: 1 });
     uploadCount++;
-    for (let remainingMs = uploadMs; remainingMs > 0 && !signal.aborted; remainingMs -= stepMs / uploadCount) await sleep(stepMs);
+    for (
+      let remainingMs = (uploadMs * body.length) / 450_000;
+      remainingMs > 0 && !signal.aborted;
+      remainingMs -= stepMs / uploadCount
+    )
+      await sleep(stepMs);
     uploadCount--;
     const emptyMessage = new Uint8Array(5);
     const pull = async (controller) => {
@@ -148,3 +154,6 @@ test("a follower starts on an uplink that cannot carry its requests in one timeo
 
 test("queued streams fail if none gets a response", () =>
   assert.rejects(followOverUplink(Infinity, 1000), { reason: Reason.UNAVAILABLE }));
+
+test("a follower fails if the queue leaves its verdicts outdated", () =>
+  assert.rejects(followOverUplink(1000, 2000, 4), { reason: Reason.UNAVAILABLE }));

@@ -90,12 +90,12 @@ func (w *changeWriter) buildRequest() *bcrv1.StreamVerdictsRequest {
 	return request
 }
 
-// getWalletCursor returns the cursor that all entries of a wallet have, or else 0, for which the registry reports its current verdict.
+// getWalletCursor returns the cursor that all entries of a wallet have, or else unconfirmedCursor.
 func (w *changeWriter) getWalletCursor(walletIndex int) uint64 {
 	cursor := w.cursors.getCursor(w.starts[walletIndex])
 	for i := w.starts[walletIndex] + 1; i < w.starts[walletIndex+1]; i++ {
 		if w.cursors.getCursor(i) != cursor {
-			return 0
+			return unconfirmedCursor
 		}
 	}
 	return cursor

@@ -103,6 +103,22 @@ func TestFollowerResumesAfterACrashWithACursorThatReplaysEvents(t *testing.T) {
 	require.NotZero(t, cursors[0], "from the cursor 0, a stream reports only the latest event")
 }
 
+func TestNewLoanDoesNotDisableTheReplayForItsWallet(t *testing.T) {
+	follower := book.Follower{CursorPath: filepath.Join(t.TempDir(), "cursor")}
+	_, err := followBook(t, follower, "Wallet\n$1\n", clean)
+	require.NoError(t, err)
+
+	var cursors []uint64
+	follower.FollowVerdicts = func(_ context.Context, request *bcrv1.StreamVerdictsRequest, _ func(*bcrv1.StreamVerdictsResponse) error) error {
+		cursors = request.GetCursors()
+		return nil
+	}
+	entries, err := readBook("Wallet\n$1\n$1\n", "")
+	require.NoError(t, err)
+	require.NoError(t, follower.WriteChanges(t.Context(), entries, new(strings.Builder)))
+	require.NotZero(t, cursors[0], "from the cursor 0, a stream reports only the latest event")
+}
+
 func TestFollowerReplacesNoOtherFileWithItsCursors(t *testing.T) {
 	follower, content := book.Follower{CursorPath: filepath.Join(t.TempDir(), "key")}, strings.Repeat("a", 64)
 	require.NoError(t, os.WriteFile(follower.CursorPath, []byte(content), 0o600))
