@@ -21,7 +21,10 @@ const (
 	comparisonWaitTimeout = 10 * time.Millisecond
 	// comparisonRetryInterval is the least time between the start of a failed comparison and that of the next one.
 	comparisonRetryInterval = 100 * time.Millisecond
-	comparisonCacheEntries  = 1024
+	// pairRetryAgeDivisor divides the age of a pair of checkpoints into a further delay between its attempts, because an outage
+	// of the sources accumulates pairs.
+	pairRetryAgeDivisor    = 4
+	comparisonCacheEntries = 1024
 )
 
 var errComparisonPending = apierror.New(apierror.RangeNotCovered, "the index's checkpoint is still being compared with the registry's")
@@ -32,13 +35,18 @@ type comparisonKey struct {
 	registryEpoch, unfreezeEpoch uint64
 }
 
-// chainComparison compares the checkpoint of an index with the registry's. commonHeight and err are valid once done is closed.
+// chainComparison compares the checkpoint of an index with the registry's. committed, commonHeight and err are valid once done is closed.
 type chainComparison struct {
 	comparisonKey
-	startTime    time.Time
-	done         chan struct{}
+	// firstStartTime is the startTime of the first attempt with the same pair of checkpoints.
+	firstStartTime, startTime time.Time
+	done                      chan struct{}
+	// committed is the registry's checkpoint, or nil if it could not be read.
+	committed    *ledger.Checkpoint
 	commonHeight uint64
 	err          error
+	// successor is the next attempt with the same pair, or nil. The mutex of comparisonCache guards it.
+	successor *chainComparison
 }
 
 func (c *chainComparison) isDone() bool {
@@ -75,6 +83,15 @@ func (c *chainComparison) needsRepeat(height uint64) bool {
 	return c.hasFailed(height) && height <= c.indexed.Height && (c.err == nil || time.Since(c.startTime) >= comparisonRetryInterval)
 }
 
+// isAwaitingSource reports whether c has ended only because no source had, or answered for, the higher checkpoint of its pair.
+func (c *chainComparison) isAwaitingSource() bool {
+	if !c.isDone() || c.err == nil || c.committed == nil {
+		return false
+	}
+	reason := apierror.ReasonOf(c.err)
+	return reason != apierror.CheckpointMismatch && reason != apierror.InvalidProof
+}
+
 // waitUntil returns at deadline, or as soon as c is done.
 func (c *chainComparison) waitUntil(deadline time.Time) {
 	if !c.isDone() && time.Now().Before(deadline) {
@@ -104,32 +121,65 @@ func (w *Watcher) startComparison(ctx context.Context, source *namedIndex, key c
 	if cached, isCached := shared.comparisons.Get(key); isCached && !cached.needsRepeat(height) {
 		return cached
 	}
-	started := &chainComparison{comparisonKey: key, startTime: time.Now(), done: make(chan struct{})}
+	now := time.Now()
+	started := &chainComparison{comparisonKey: key, firstStartTime: now, startTime: now, done: make(chan struct{})}
 	shared.comparisons.Add(key, started, 1)
 	go func() {
 		defer close(started.done)
-		started.commonHeight, started.err = w.findCommonHeight(ctx, key)
+		if started.committed, started.err = w.readCommittedCheckpoint(ctx, key); started.err == nil {
+			started.commonHeight, started.err = w.findCommonHeight(ctx, started)
+		}
 		source.recordComparison(started)
 	}()
 	return started
 }
 
-func (w *Watcher) findCommonHeight(ctx context.Context, key comparisonKey) (uint64, error) {
+// repeatComparison returns the latest attempt with the pair of checkpoints of earlier, and starts another if one
+// is due. A source that stays behind never has the newest pair, but reaches each earlier one.
+func (w *Watcher) repeatComparison(ctx context.Context, earlier *chainComparison) *chainComparison {
+	shared := w.Indexes.comparisonCache
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	for earlier.successor != nil {
+		earlier = earlier.successor
+	}
+	delay := comparisonRetryInterval + earlier.startTime.Sub(earlier.firstStartTime)/pairRetryAgeDivisor
+	if !earlier.isAwaitingSource() || time.Since(earlier.startTime) < delay {
+		return earlier
+	}
+	started := &chainComparison{
+		comparisonKey: earlier.comparisonKey, firstStartTime: earlier.firstStartTime, startTime: time.Now(), done: make(chan struct{}), committed: earlier.committed,
+	}
+	earlier.successor = started
+	go func() {
+		defer close(started.done)
+		started.commonHeight, started.err = w.findCommonHeight(ctx, started)
+	}()
+	return started
+}
+
+func (w *Watcher) readCommittedCheckpoint(ctx context.Context, key comparisonKey) (*ledger.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	// The read is linearizable, so it follows the unfreeze to key.unfreezeEpoch.
 	registry, err := w.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	if err != nil {
-		return 0, fmt.Errorf("read the registry's checkpoint: %w", err)
+		return nil, fmt.Errorf("read the registry's checkpoint: %w", err)
 	}
 	if registry.GetRegistryEpoch() != key.registryEpoch {
-		return 0, fmt.Errorf("registry_epoch is %d, but the claim is of epoch %d", registry.GetRegistryEpoch(), key.registryEpoch)
+		return nil, fmt.Errorf("registry_epoch is %d, but the claim is of epoch %d", registry.GetRegistryEpoch(), key.registryEpoch)
 	}
 	committed, err := ledger.CheckpointFromProto(registry.GetCheckpoint())
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return remote.NewAttestedBlocks(w.comparisonSources, w.Genesis.Source, committed).FindCommonHeight(ctx, &key.indexed)
+	return &committed, nil
+}
+
+func (w *Watcher) findCommonHeight(ctx context.Context, pair *chainComparison) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return remote.NewAttestedBlocks(w.comparisonSources, w.Genesis.Source, *pair.committed).FindCommonHeight(ctx, &pair.indexed)
 }
 
 // recordComparison keeps an ended comparison for checkCheckpoint, unless an outage was the cause of its failure.
@@ -179,8 +229,9 @@ func (c *checker) addComparison(ctx context.Context, result *checkResult, source
 }
 
 // waitForComparison sets r.isComplete if the comparison of r, or that of an earlier exact count of sealed, succeeds within
-// timeout of its start. The earlier one is kept, because the index's checkpoint may change faster than a comparison ends.
-func (r *checkResult) waitForComparison(sealed *sealedClaim, timeout time.Duration) {
+// timeout of its start. The earlier one is kept, because the index's checkpoint may change faster than a comparison ends, or
+// than a source follows.
+func (c *checker) waitForComparison(ctx context.Context, r *checkResult, sealed *sealedClaim, timeout time.Duration) {
 	if r.isComplete || r.comparison == nil || r.surplus > 0 {
 		return
 	}
@@ -193,9 +244,13 @@ func (r *checkResult) waitForComparison(sealed *sealedClaim, timeout time.Durati
 	if r.isComplete = err == nil; r.isComplete {
 		return
 	}
-	if r.err = err; sealed.comparison == nil {
+	switch r.err = err; {
+	case sealed.comparison == nil:
 		sealed.comparison = r.comparison
-	} else if sealed.comparison.hasFailed(height) {
+	case !sealed.comparison.hasFailed(height):
+	case sealed.comparison.isAwaitingSource():
+		r.err, sealed.comparison = sealed.comparison.checkHeight(height), c.watcher.repeatComparison(ctx, sealed.comparison)
+	default:
 		r.err, sealed.comparison = sealed.comparison.checkHeight(height), r.comparison
 	}
 }

@@ -126,3 +126,31 @@ func TestWatermarkAdvancesWhileCheckpointsChangeFasterThanComparisonsEnd(t *test
 		require.EqualValues(f, 1, readLocked(f.registry, &f.registry.watermark))
 	})
 }
+
+func TestWatermarkAdvancesWhileTheSourceStaysBehind(t *testing.T) {
+	const addedBlockCount, lagBlockCount = 20, 2
+	for _, isIndexLagging := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			for range addedBlockCount + lagBlockCount {
+				f.chain.AddBlock()
+			}
+			f.sealClaim(statusOpen, 1)
+			for offset := range uint64(addedBlockCount) {
+				f.source.headerHeight.Store(headHeight + offset)
+				indexed, committed := f.chain.SignCheckpoint(headHeight+offset+lagBlockCount).Checkpoint, f.chain.SignCheckpoint(headHeight+offset).Checkpoint
+				if isIndexLagging {
+					indexed, committed = committed, indexed
+				}
+				f.index.checkpoint.Store(&indexed)
+				f.registry.mutex.Lock()
+				f.registry.checkpoint = committed
+				f.registry.mutex.Unlock()
+				if offset == 0 {
+					f.startWatcher()
+				}
+				time.Sleep(2 * time.Second)
+			}
+			require.EqualValues(f, 1, readLocked(f.registry, &f.registry.watermark))
+		})
+	}
+}

@@ -89,6 +89,8 @@ type fakeSource struct {
 	chain         *ledgertest.Chain
 	isWithholding atomic.Bool
 	requestCount  atomic.Int64
+	// headerHeight, unless 0, is the highest checkpoint under which the source proves a header.
+	headerHeight atomic.Uint64
 	// latestOnlyCount counts the requests with latest_only.
 	latestOnlyCount atomic.Int64
 	// editProofs, unless nil, replaces each answer.
@@ -99,6 +101,9 @@ type fakeSource struct {
 func (f *fakeSource) GetHeaders(_ context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
 	if f.isWithholding.Load() {
 		return nil, apierror.New(apierror.Unavailable, "withheld")
+	}
+	if height := f.headerHeight.Load(); height != 0 && request.GetCheckpointHeight() > height {
+		return nil, apierror.New(apierror.RangeNotCovered, "past the head")
 	}
 	chunk, err := f.chain.Source.BuildHeaderChunk(f.chain, []ledger.Header{f.chain.Header(request.GetFromHeight())}, request.GetCheckpointHeight())
 	return &bcrv1.GetHeadersResponse{Chunk: chunk}, err

@@ -195,7 +195,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 		}
 	}
 	for i := range claims {
-		c.results[i].waitForComparison(&claims[i], comparisonTimeout)
+		c.waitForComparison(ctx, &c.results[i], &claims[i], comparisonTimeout)
 	}
 	return c.results
 }
