@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/clock"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
@@ -271,6 +272,12 @@ func TestClockKeepsPaceWhileApplyIsOverloaded(t *testing.T) {
 		c.startHosts()
 		c.repeatEvent(func() time.Duration { return c.entryApplyDelay / 3 }, func() bool { return c.proposeTransfer(c.hosts[0]) != nil })
 		c.runFor(time.Second)
+
+		// Until the leader has measured the steady latency, one tick of over MaxReportDelay is an outage, which costs about 0.7 s.
+		const measurementDuration = clock.MaxSteadyLatency
+		initialClock := c.getClock()
+		c.runFor(measurementDuration)
+		require.Greater(t, c.getClock()-initialClock, measurementDuration-time.Second)
 
 		const duration = 10 * time.Second
 		startClock, startIndex := c.getClock(), c.getLastAppliedIndex()

@@ -38,7 +38,8 @@ type host struct {
 	knownMemberIDs      []uint64
 	isGenesisUnverified bool
 
-	failsSnapshots bool // as a source
+	failsSnapshots        bool // as a source
+	receivedSnapshotCount int
 
 	// sendDelay is added to every message that the host sends.
 	sendDelay time.Duration

@@ -123,6 +123,7 @@ func (p *process) OpenSnapshot(sourceID, minIndex uint64) (core.Snapshot, error)
 		snapshot.Truncate(snapshot.Len() / 2)
 	}
 	c.snapshotCount++
+	p.host.receivedSnapshotCount++
 	return snapshot, err
 }
 

@@ -184,7 +184,14 @@ func TestFirstElectionWaitsUntilEveryLogIsComplete(t *testing.T) {
 }
 
 func TestEmptyDisksDoNotWitnessForEachOther(t *testing.T) {
-	c := startCluster(t, 5)
+	for seed := range uint64(4) {
+		checkEmptyDisksDoNotWitness(t, seed+1)
+	}
+}
+
+func checkEmptyDisksDoNotWitness(t *testing.T, seed uint64) {
+	c := newCluster(t, seed, 5)
+	c.startHosts()
 	c.runFor(15 * time.Second) // The log is compacted, so both need a snapshot.
 	leader, followers := c.getRoles()
 	c.partitionNetwork(leader, followers[0], followers[1])
@@ -200,7 +207,14 @@ func TestEmptyDisksDoNotWitnessForEachOther(t *testing.T) {
 	c.healNetwork()
 	c.waitUntilReady(c.hosts...)
 	require.Greater(t, c.requireWrite(followers[0]), index)
-	require.Equal(t, 2, c.snapshotCount)
+	// The log of a replica that was empty begins after its snapshot. If it leads, the two that missed the write need one too.
+	laggingCount := 0
+	if c.findLeader() != leader {
+		laggingCount = 1
+	}
+	for target, expectedCount := range map[*host]int{leader: 0, followers[0]: 1, followers[1]: 1, followers[2]: laggingCount, followers[3]: laggingCount} {
+		require.Equal(t, expectedCount, target.receivedSnapshotCount, "seed %d, replica %d", seed, target.id)
+	}
 }
 
 func TestWholeClusterRestartsAfterPowerLossWithOneOldDisk(t *testing.T) {
