@@ -27,6 +27,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 	"github.com/wuyan-lending/bcr/internal/testkit/memnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -53,6 +54,7 @@ type memoryCluster struct {
 func runOnInjectedTime(t *testing.T, config node.Config, test func(*testing.T, *memoryCluster)) {
 	t.Parallel()
 	if os.Getenv(bubbleVariable) != "" {
+		defer racedetector.LimitProcessors()()
 		synctest.Test(t, func(t *testing.T) { test(t, startMemoryCluster(t, config)) })
 		return
 	}

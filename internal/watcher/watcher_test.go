@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -24,6 +22,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 	"github.com/wuyan-lending/bcr/internal/watcher"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -54,10 +53,7 @@ type fixture struct {
 
 // runWithFixture runs test on a simulated clock.
 func runWithFixture(t *testing.T, test func(*fixture)) {
-	// With timers that fire on several processors, the race detector can crash: https://go.dev/issue/78156.
-	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	}
+	defer racedetector.LimitProcessors()()
 	synctest.Test(t, func(t *testing.T) {
 		liquidation := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic3}
 		repayment := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{2}, Slot: claim.Topic2}
