@@ -217,7 +217,8 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 	target.waitsForTimeout = r.waitsForTimeout(request)
 	attemptTimeout, retryDeadline := r.attemptTimeout, time.Now().Add(r.retryTimeout)
 	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
-	mayBeApplied, wasOverloaded, isEveryURLMisconfigured := false, false, true
+	mayBeApplied, wasOverloaded := false, false
+	misconfigured := map[int64]bool{} // the URLs whose latest attempt showed a misconfiguration, by index
 	for {
 		response, wasSent, err := target.sendAttempt(upload.WithRetryTime(ctx, time.Until(retryDeadline)), next, request, attemptTimeout)
 		if err == nil && hasUnconfirmedVerdict(response) {
@@ -243,8 +244,10 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			wasOverloaded = true
 		}
 		target.recordError(err, failure.Reason)
-		isEveryURLMisconfigured = isEveryURLMisconfigured && isMisconfiguration(err)
-		if isEveryURLMisconfigured && target.failureCount >= len(r.replicas.urls)-1 {
+		if delete(misconfigured, target.index); isMisconfiguration(err) {
+			misconfigured[target.index] = true
+		}
+		if len(misconfigured) == len(r.replicas.urls) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
 		failure = limitToOneURL(err, failure)

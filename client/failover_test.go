@@ -161,6 +161,22 @@ func TestCallEndsAfterOneRoundOnlyIfEveryURLIsMisconfigured(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCallEndsOnceEveryURLIsMisconfiguredAfterATransientFailure(t *testing.T) {
+	var requestCount atomic.Int32
+	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		http.NotFound(writer, request)
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := client.Config{ReplicaURLs: []string{url, startServer(t, http.NotFoundHandler())}, RetryTimeout: time.Hour}
+	_, err := newClient(t, config).GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+	require.ErrorContains(t, err, "404")
+	require.NoError(t, ctx.Err())
+}
+
 func TestClientLeavesASilentReplica(t *testing.T) {
 	silentURL := startServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 	healthyURL := startReplica(t, &fakeReplica{script: []error{nil}})
