@@ -175,7 +175,7 @@ func TestRegistryOfThePreviousReleaseKeepsItsPoliciesUntilTheUpgrade(t *testing.
 	}
 	config := newUpgradeConfig(t, policy.NeverLiquidated, previousVersion)
 	config.Binary, config.Directory = previousBinary, t.TempDir()
-	started, err := devnet.Start(t.Context(), config)
+	started, err := devnet.StartWhenPortsAreFree(t.Context(), config)
 	require.NoError(t, err)
 	output, err := wrapCluster(t, started).tryCommand(previousBinary, "claim submit --wait")
 	require.NoError(t, started.Close())

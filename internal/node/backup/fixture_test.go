@@ -32,7 +32,7 @@ var (
 func createFixture(t *testing.T, directory string) {
 	config := newClusterConfig(t, 1)
 	config.Binary = *fixtureBinary
-	processes, err := devnet.Start(t.Context(), config)
+	processes, err := devnet.StartWhenPortsAreFree(t.Context(), config)
 	require.NoError(t, err)
 	defer processes.Close()
 	cluster, replica := connectCluster(t, processes, config), processes.GetReplica(1)

@@ -46,7 +46,7 @@ func TestRestoredReplicaServesOnlyTheRestoredData(t *testing.T) {
 	} {
 		installData(test.directories...)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		processes, err := devnet.Start(ctx, config)
+		processes, err := devnet.StartWhenPortsAreFree(ctx, config)
 		cancel()
 		if err == nil {
 			require.NoError(t, processes.Close())
