@@ -19,3 +19,6 @@ swept. `--force` ends a series deliberately.
 
 **After a deep unfreeze.** The check also took a series that had lost all of its claims for one that never had any, and let it be retired. A later tester, also a model,
 found that. `Series.retraction_count` now tells them apart (`TestSeriesThatLostAllClaimsIsRetiredOnlyIfAnotherCoversItsBlocks`).
+
+A successor with a longer window must also leave `max_head_age` of the default `max_age` unused, because its blocks can be that old when they are claimed
+(`TestSuccessorMustBecomeFinalWithinMaxAgeDespiteTheAgeOfTheHead`).

@@ -67,7 +67,8 @@ func CheckRetirement(listed *bcrv1.ListSeriesResponse, name string, sweptHeight 
 	for i, series := range listed.GetSeries() {
 		// Borrowers' own claims continue a history series for the lenders who require more than its successor has.
 		isWeaker := !IsHistory(name) && (all[i].Bond < all[index].Bond || all[i].WindowMs < all[index].WindowMs)
-		isTooSlow := all[i].WindowMs > all[index].WindowMs && all[i].WindowMs >= uint64(policy.DefaultMaxAge.Milliseconds())
+		// A block can be DefaultMaxHeadAge old before its window starts.
+		isTooSlow := all[i].WindowMs > all[index].WindowMs && all[i].WindowMs >= uint64((policy.DefaultMaxAge-policy.DefaultMaxHeadAge).Milliseconds())
 		if i == index || isTooSlow || series.GetRetired() || IsHistory(all[i].Name) || isWeaker || !startsBy(all[i], listed.GetCheckpoint().GetHeight()+1) {
 			continue
 		}

@@ -130,3 +130,14 @@ func TestLostTailOfARetiredSeriesIsReportedUntilItsSuccessorIsAdjacent(t *testin
 	retired.AcceptsRepairs = true
 	assert.Empty(t, describeTails(41), "the registry lists that gap, and keepers repair it")
 }
+
+func TestSuccessorMustBecomeFinalWithinMaxAgeDespiteTheAgeOfTheHead(t *testing.T) {
+	next := describeEmptySeries(t, "book.v2", 20)
+	listed := &bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{describeEmptySeries(t, "book", 20), next}, Checkpoint: &bcrv1.Checkpoint{Height: 60}}
+	next.Definition.WindowMs = uint64((policy.DefaultMaxAge - policy.DefaultMaxHeadAge/2).Milliseconds())
+	_, err := CheckRetirement(listed, "book", 60)
+	require.ErrorContains(t, err, "CLEAN would end")
+	next.Definition.WindowMs = uint64((policy.DefaultMaxAge - 2*policy.DefaultMaxHeadAge).Milliseconds())
+	_, err = CheckRetirement(listed, "book", 60)
+	require.NoError(t, err)
+}
