@@ -19,7 +19,7 @@ nothing distinguishes that case from a real first start.
 
 **Failed attempt.** With the wait in the core, every simulated first start drew other random numbers, and two tests with fixed seeds
 failed. `TestClockKeepsPaceWhileApplyIsOverloaded` got 92% instead of over 95%. In `TestEmptyDisksDoNotWitnessForEachOther`, a replica
-won an election just after its snapshot, so two others needed one too. Both tests thus depend on their seed. The wait is for
+won an election just after its snapshot, so two others needed one too. Both tests depended on their seed, [until they were corrected](bug-k33-tests-changed-after-failures.md#two-simulations-that-depended-on-their-seed). The wait is for
 connections, so it is the environment's, and simulated connections take no time unless a test says so.
 
 ## With the added voters stopped
