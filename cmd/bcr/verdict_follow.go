@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -46,11 +48,13 @@ func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Clien
 // access: the follower would be a reader of its own pipe, and never get EPIPE.
 func (f *verdictFlags) openChangeLog(command *cobra.Command) (*os.File, error) {
 	openFlags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	if _, err := os.Stat(f.cursorPath); err != nil {
+	if _, err := os.Stat(f.cursorPath); errors.Is(err, fs.ErrNotExist) {
 		if err := cliflag.CheckOutputPath(command, f.outputPath); err != nil {
 			return nil, err
 		}
 		openFlags |= os.O_TRUNC
+	} else if err != nil {
+		return nil, err
 	}
 	return os.OpenFile(f.outputPath, openFlags, 0o666)
 }

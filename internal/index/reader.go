@@ -166,6 +166,13 @@ func (r *Reader) GetCoverage(context.Context) (Coverage, error) {
 	return r.getMappedCoverage(), nil
 }
 
+// CheckSegmentsOpen returns an error if the latest coverage omits a segment file that could not be opened.
+func (r *Reader) CheckSegmentsOpen() error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.openErr
+}
+
 func (r *Reader) getMappedCoverage() Coverage {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()

@@ -21,12 +21,14 @@ const conflictCause = "its checkpoint is of another chain than the registry's; r
 type suspension struct {
 	FromHeight uint64 `json:"from_height"`
 	Cause      string `json:"cause"`
+	// isUnreadable means that the file could not be loaded, and so may record a conflict.
+	isUnreadable bool
 }
 
 // loadSuspension suspends every block if the file is unreadable.
 func loadSuspension(directory string) (loaded suspension) {
 	if err := statefile.Load(filepath.Join(directory, suspensionName), &loaded); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return suspension{Cause: err.Error()}
+		return suspension{Cause: err.Error(), isUnreadable: true}
 	}
 	return loaded
 }
@@ -51,7 +53,7 @@ func (w *Writer) CheckNotSuspended(height uint64) error { return w.getSuspension
 func (w *Writer) SuspendBlocks(fromHeight uint64, cause string) error {
 	w.suspensionMutex.Lock()
 	defer w.suspensionMutex.Unlock()
-	next := suspension{fromHeight, cause}
+	next := suspension{FromHeight: fromHeight, Cause: cause}
 	if w.getSuspension() == next {
 		return nil
 	}
@@ -93,7 +95,8 @@ func (w *Writer) SuspendUnconfirmedBlocks(registry *RegistryChain, compare Compa
 	}
 	confirmedHeight := bound.Height
 	if registry != nil {
-		isSameChain, isConflict := false, w.getSuspension().Cause == conflictCause // Only a proof ends a conflict.
+		current := w.getSuspension()
+		isSameChain, isConflict := false, current.Cause == conflictCause // Only a proof ends a conflict.
 		if registry.Committed != nil {
 			if isPrefix, err := compare(bound.Checkpoint, *registry.Committed); err == nil {
 				isSameChain, isConflict = isPrefix, !isPrefix
@@ -101,6 +104,9 @@ func (w *Writer) SuspendUnconfirmedBlocks(registry *RegistryChain, compare Compa
 		}
 		if isConflict {
 			return w.SuspendBlocks(0, conflictCause)
+		}
+		if current.isUnreadable && !isSameChain {
+			return nil
 		}
 		if !reflect.DeepEqual(bound.Attestors, registry.Attestors) {
 			if !isSameChain {

@@ -71,6 +71,8 @@ func Init(dataDirectory string, options InitOptions) (Descriptor, error) {
 	defer lock.Close()
 	if _, err := os.Stat(path); err == nil {
 		return Descriptor{}, fmt.Errorf("create %s: %w", path, fs.ErrExist)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return Descriptor{}, err
 	}
 	if len(options.ExternalKeys) == 0 {
 		options.AttestorCount = cmp.Or(options.AttestorCount, DefaultAttestorCount)
@@ -163,12 +165,15 @@ func LoadDescriptor(path string) (descriptor Descriptor, err error) {
 
 // loadLocalKeys returns the attestor keys in a data directory.
 func loadLocalKeys(dataDirectory string) ([]ed25519.PrivateKey, error) {
-	paths, err := fs.Glob(os.DirFS(dataDirectory), keyDirectory+"/*.key")
-	if err != nil {
+	entries, err := os.ReadDir(filepath.Join(dataDirectory, keyDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for i, path := range paths {
-		paths[i] = filepath.Join(dataDirectory, path)
+	var paths []string
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".key" {
+			paths = append(paths, filepath.Join(dataDirectory, keyDirectory, entry.Name()))
+		}
 	}
 	return attestor.LoadKeys(paths...)
 }

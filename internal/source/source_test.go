@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,6 +59,23 @@ func TestInitSucceedsAfterInvalidThreshold(t *testing.T) {
 	require.ErrorContains(t, err, "threshold is 8")
 	_, err = source.Init(directory, source.InitOptions{})
 	require.NoError(t, err)
+}
+
+func TestInitCreatesNothingWhileTheDescriptorCannotBeLookedUp(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(source.DescriptorFile, filepath.Join(directory, source.DescriptorFile)))
+	require.ErrorIs(t, source.EnsureInitialized(directory, source.InitOptions{}), syscall.ELOOP)
+	require.NoDirExists(t, filepath.Join(directory, "attestors"))
+}
+
+func TestOpenFailsWhileTheKeysCannotBeListed(t *testing.T) {
+	directory := t.TempDir()
+	_, err := source.Init(directory, source.InitOptions{})
+	require.NoError(t, err)
+	keyDirectory := filepath.Join(directory, "attestors")
+	require.NoError(t, errors.Join(os.RemoveAll(keyDirectory), os.Symlink(keyDirectory, keyDirectory)))
+	_, err = sourcetest.Open(t, directory, sourcetest.NewChain(3))
+	require.ErrorIs(t, err, syscall.ELOOP)
 }
 
 func TestOpenExcludesSecondUser(t *testing.T) {

@@ -21,10 +21,13 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 	if err != nil {
 		return err
 	}
-	if len(coverage.Segments) == 0 {
+	bound, epoch, latestEpoch := writer.GetCheckpoint(), b.Checkpoint.AttestorEpoch, coverage.AttestorEpoch
+	// A segment that a read error hides from coverage may be of another chain. Only bound can rule that out.
+	if openErr := writer.CheckSegmentsOpen(); openErr != nil && bound == nil {
+		return openErr
+	} else if openErr == nil && len(coverage.Segments) == 0 {
 		return b.bindEmptyIndex(writer)
 	}
-	bound, epoch, latestEpoch := writer.GetCheckpoint(), b.Checkpoint.AttestorEpoch, coverage.AttestorEpoch
 	if bound != nil {
 		latestEpoch = max(latestEpoch, bound.AttestorEpoch)
 	}

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -153,4 +154,66 @@ func TestAllCountsOfABatchNameTheCheckpointOfTheirBlocks(t *testing.T) {
 		require.EqualValues(t, 11, result.Count)
 		require.Equal(t, writer.GetCheckpoint(), result.Checkpoint)
 	}
+}
+
+// hideFile makes every system call on path fail with ELOOP, until restore is called.
+func hideFile(t *testing.T, path string) (restore func()) {
+	hiddenPath := filepath.Join(t.TempDir(), "hidden")
+	require.NoError(t, os.Rename(path, hiddenPath))
+	require.NoError(t, os.Symlink(path, path))
+	return func() { require.NoError(t, os.Rename(hiddenPath, path)) }
+}
+
+func TestForkWhoseSegmentsAreUnreadableIsNotTakenForAnEmptyIndex(t *testing.T) {
+	for _, hasCheckpoint := range []bool{true, false} {
+		chain, fork := newForkedChains()
+		directory := t.TempDir()
+		require.NoError(t, buildIndex(t, fork, directory, index.Shard{}).Close())
+		if !hasCheckpoint {
+			require.NoError(t, os.Remove(filepath.Join(directory, "checkpoint.json")))
+		}
+		writer := openWriter(t, chain, directory, index.Shard{})
+		coverage, err := writer.GetCoverage(t.Context())
+		require.NoError(t, err)
+		require.Len(t, coverage.Segments, 1)
+		restore := hideFile(t, filepath.Join(directory, coverage.Segments[0].Name))
+		blocks, err := newUpstream(&fakeSource{chain: chain}).FetchCheckpoint(t.Context())
+		require.NoError(t, err)
+		require.Error(t, blocks.bindCheckpoint(t.Context(), writer, nil))
+		restore()
+		require.NotEqual(t, &blocks.Checkpoint, writer.GetCheckpoint())
+	}
+}
+
+func TestUnreadableSuspensionEndsOnlyWithAProof(t *testing.T) {
+	chain, fork := newForkedChains()
+	directory := t.TempDir()
+	writer := buildIndex(t, fork, directory, index.Shard{})
+	compareWithRegistry(t, writer, chain, 170)
+	restore := hideFile(t, filepath.Join(directory, "suspension.json"))
+	_, err := writer.GetCoverage(t.Context()) // It reads the suspension again.
+	require.NoError(t, err)
+	compareWithRegistry(t, writer, newChain(), 169)
+	require.ErrorContains(t, countThrough(t, directory, 170), "suspended")
+	restore()
+	compareWithRegistry(t, writer, fork, 170)
+	require.NoError(t, countThrough(t, directory, 170))
+}
+
+func TestFirstCheckpointIsNotStoredUntilTheSuspensionHasEnded(t *testing.T) {
+	chain, directory := newChain(), t.TempDir()
+	checkpointPath := filepath.Join(directory, "checkpoint.json")
+	require.NoError(t, buildIndex(t, chain, directory, index.Shard{}).Close())
+	require.NoError(t, os.Remove(checkpointPath))
+	writer := openWriter(t, chain, directory, index.Shard{})
+	// The failure to store the checkpoint leaves the files of a crash at that step.
+	require.NoError(t, os.MkdirAll(filepath.Join(checkpointPath, "entry"), 0o755))
+	require.Error(t, catchUp(t, &fakeSource{chain: chain}, writer))
+	require.NoFileExists(t, filepath.Join(directory, "suspension.json"))
+
+	require.NoError(t, errors.Join(writer.Close(), os.RemoveAll(checkpointPath)))
+	writer = openWriter(t, chain, directory, index.Shard{})
+	require.NoError(t, catchUp(t, &fakeSource{chain: chain}, writer))
+	require.NotNil(t, writer.GetCheckpoint())
+	require.NoError(t, countThrough(t, directory, chain.Head()))
 }
