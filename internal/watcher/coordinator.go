@@ -37,6 +37,8 @@ type coordinator struct {
 	*backlog
 	sweeper *sweeper
 	pacer   backupPacer
+	// creationTime is the origin of computeTimeKey.
+	creationTime time.Time
 	// A task that is not running is in delayed until its startTime, and then in the queue of its kind.
 	delayed       taskHeap
 	queues        [taskKindCount]taskHeap
@@ -55,7 +57,7 @@ type coordinator struct {
 
 func newCoordinator(owner *sweeper, start cursor) *coordinator {
 	return &coordinator{
-		backlog: newBacklog(start), sweeper: owner, pacer: backupPacer{payee: owner.Payee, concurrency: 1},
+		backlog: newBacklog(start), sweeper: owner, pacer: backupPacer{payee: owner.Payee, concurrency: 1}, creationTime: time.Now(),
 		completions: make(chan completion), blockingIndex: 1, outageBackoff: wait.Backoff{Min: minOutageDelay, Max: maxOutageDelay},
 	}
 }
@@ -235,7 +237,7 @@ func (c *coordinator) scheduleTask(added *task) {
 
 func (c *coordinator) enqueueTask(waiting *task) {
 	if !waiting.startTime.IsZero() {
-		c.delayed.insertTask(&waiting.queueEntry, waiting, uint64(waiting.startTime.UnixNano()))
+		c.delayed.insertTask(&waiting.queueEntry, waiting, c.computeTimeKey(waiting.startTime))
 		return
 	}
 	// A watcher that can sign works in seal order, so that its watermark advances. The others take the earliest
@@ -244,9 +246,14 @@ func (c *coordinator) enqueueTask(waiting *task) {
 	if c.sweeper.Key == nil && waiting.kind != settledWork {
 		priority = waiting.deadlineClockMs + uint64(c.pacer.getRank(waiting.firstSequence)*deadlineSpreadMs)
 	} else if waiting.kind.isRefutation() {
-		priority = uint64(waiting.creationTime.Add(c.sweeper.designation.Load().getQueueOffset(waiting.firstSequence)).UnixNano())
+		priority = c.computeTimeKey(waiting.creationTime.Add(c.sweeper.designation.Load().getQueueOffset(waiting.firstSequence)))
 	}
 	c.queues[waiting.kind].insertTask(&waiting.queueEntry, waiting, priority)
+}
+
+// computeTimeKey orders instants by the monotonic clock, so that a step of the wall clock reorders no task.
+func (c *coordinator) computeTimeKey(instant time.Time) uint64 {
+	return uint64(max(0, instant.Sub(c.creationTime)))
 }
 
 func (c *coordinator) startTasks(ctx context.Context) {
