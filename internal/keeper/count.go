@@ -102,21 +102,18 @@ func (k *keeper) countPrefix(ctx context.Context, state *snapshot, scope claim.S
 func (k *keeper) countInIndex(ctx context.Context, state *snapshot, scope claim.Scope) (counts []blockCount, throughHeight uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()
-	total := make([]index.CountResult, 1)
-	k.Index.CountEvents(ctx, []claim.Scope{scope}, total)
+	// Only a count names the index's checkpoint, and the index may be replaced between two calls.
+	totals := make([]index.CountResult, 2)
+	k.Index.CountEvents(ctx, []claim.Scope{scope}, totals[:1])
 	heights, err := k.Index.ListHeights(ctx, scope, index.Limit{EventCount: claim.MaxSeriesMatches})
-	if err := cmp.Or(total[0].Err, err); err != nil {
+	if err := cmp.Or(totals[0].Err, err); err != nil {
 		return nil, 0, err
 	}
-	if total[0].AttestorEpoch < state.GetUnfreezeEpoch() {
-		return nil, 0, fmt.Errorf("the index is of attestor epoch %d, before the unfreeze to epoch %d; rebuild it", total[0].AttestorEpoch, state.GetUnfreezeEpoch())
-	}
-	commonHeight, err := remote.NewAttestedBlocks(k.sources, k.Genesis.Source, state.checkpoint).FindCommonHeight(ctx, total[0].Checkpoint)
-	if err != nil {
-		return nil, 0, err
-	}
-	if commonHeight < scope.ThroughHeight {
-		return nil, 0, fmt.Errorf("the index's checkpoint %d is below height %d", commonHeight, scope.ThroughHeight)
+	k.Index.CountEvents(ctx, []claim.Scope{scope}, totals[1:])
+	for _, total := range totals {
+		if err := k.checkCountedChain(ctx, state, total, scope.ThroughHeight); err != nil {
+			return nil, 0, err
+		}
 	}
 	eventCount := 0
 	for _, entry := range heights {
@@ -126,6 +123,21 @@ func (k *keeper) countInIndex(ctx context.Context, state *snapshot, scope claim.
 		}
 	}
 	return counts, scope.ThroughHeight, nil
+}
+
+// checkCountedChain returns nil if total was counted in blocks that are the registry's through throughHeight.
+func (k *keeper) checkCountedChain(ctx context.Context, state *snapshot, total index.CountResult, throughHeight uint64) error {
+	if total.Err != nil {
+		return total.Err
+	}
+	if total.AttestorEpoch < state.GetUnfreezeEpoch() {
+		return fmt.Errorf("the index is of attestor epoch %d, before the unfreeze to epoch %d; rebuild it", total.AttestorEpoch, state.GetUnfreezeEpoch())
+	}
+	commonHeight, err := remote.NewAttestedBlocks(k.sources, k.Genesis.Source, state.checkpoint).FindCommonHeight(ctx, total.Checkpoint)
+	if err == nil && commonHeight < throughHeight {
+		return fmt.Errorf("the index's checkpoint %d is below height %d", commonHeight, throughHeight)
+	}
+	return err
 }
 
 // countMatches reads the blocks of counts if an event of scope can match several wallets, or if a block is oversized. An
