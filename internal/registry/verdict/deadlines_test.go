@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -40,6 +42,20 @@ func (l *agingLender) sealClaim(fromHeight, throughHeight, windowMs uint64) {
 	statement := l.state.NewClaim(fromHeight, throughHeight)
 	statement.WindowMs = windowMs
 	l.state.Seal(statement)
+}
+
+// addSeries registers a series with windowMs, and returns its name.
+func (l *agingLender) addSeries(firstHeight, windowMs uint64) string {
+	definition := l.state.NewSeriesDefinition()
+	definition.Name, definition.FirstHeight, definition.WindowMs = fmt.Sprintf("window-%d", windowMs), &firstHeight, windowMs
+	l.state.MustApply(registry.EncodeAddSeries(definition))
+	return definition.Name
+}
+
+func (l *agingLender) sealSeriesClaim(fromHeight, throughHeight, windowMs uint64, omitted ...ledger.Position) *registry.Seal {
+	statement := l.state.NewSeriesClaim(fromHeight, throughHeight)
+	statement.WindowMs = windowMs
+	return l.state.Seal(statement, omitted...)
 }
 
 // readAfter advances both clocks, and returns the verdict on which the stream and a single read agree.
@@ -150,15 +166,20 @@ func (l *agingLender) hasAccountGaps(t *testing.T, account common.Address, windo
 
 // hasAccountGapsAfter is hasAccountGaps for a head that is ageMs old.
 func (l *agingLender) hasAccountGapsAfter(t *testing.T, account common.Address, windowMs, ageMs uint64) bool {
+	return len(l.getAccountGaps(t, account, windowMs, int64(ageMs/1000))) > 0
+}
+
+// getAccountGaps returns the ranges that account must claim with windowMs to cover the borrower through block 9.
+func (l *agingLender) getAccountGaps(t *testing.T, account common.Address, windowMs uint64, headAgeSeconds int64) []*bcrv1.HeightRange {
 	required, err := verdict.PolicyFromProto(&bcrv1.Policy{
 		Filter: l.policy.Filter.ToProto(), AllowNonstandard: true, MinWindowMs: windowMs,
-		NowTimestamp: l.state.Chain.Header(9).Timestamp + ageMs/1000, Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: 9},
+		NowTimestamp: uint64(int64(l.state.Chain.Header(9).Timestamp) + headAgeSeconds), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: 9},
 	}, l.state.Chain.Source, l.now)
 	require.NoError(t, err)
 	required.GapsMaxAgeMs = agingMaxAgeMs
 	gaps, err := l.evaluator.GetGaps(t.Context(), l.state.View(), required, registrytest.Borrower, &account)
 	require.NoError(t, err)
-	return len(gaps) > 0
+	return gaps
 }
 
 func TestAccountReplacesItsLateClaimOnce(t *testing.T) {
@@ -241,6 +262,62 @@ func TestVerdictIsSteadyNearADeadlineIfTheLendersClockAgrees(t *testing.T) {
 				require.Equal(t, expected, readLinearizably(t, lender.evaluator, lender.state, required, registrytest.Borrower).GetKind(), "%v, step %d", skew, step)
 				lender.state.AdvanceClock(stepMs)
 			}
+		}
+	}
+}
+
+func TestStartDelayOfAGroupedClaimAppliesOnlyToThatClaim(t *testing.T) {
+	const claimCount = 20 * registry.GroupSize
+	for _, isNeeded := range []bool{false, true} {
+		lender := newAgingLender(t)
+		lender.state.AddBlocks(claimCount)
+		lender.now = lender.now.Add((claimCount - 10) * 12 * time.Second) // Block claimCount-1 is current.
+		for height := range uint64(claimCount) {
+			if isNeeded {
+				lender.sealClaim(height, height, agingMaxAgeMs)
+			} else if height < registry.GroupSize {
+				lender.sealClaim(0, claimCount-1, agingMaxAgeMs)
+			} else {
+				lender.sealClaim(0, claimCount-1, lateWindowMs)
+			}
+			if height == 0 {
+				lender.state.Append(statemachine.Entry{Tick: &statemachine.Tick{StartDelayMs: 1}})
+			}
+		}
+		require.Equal(t, isNeeded, lender.readAfter(t, 0).GetKind() == unknown)
+	}
+}
+
+func TestRestoreCanMakeAClaimTooLate(t *testing.T) {
+	lender := newAgingLender(t)
+	lender.sealClaim(0, 9, agingMaxAgeMs)
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 1))
+	require.NoError(t, lender.state.Store.BeginEpoch(2, false))
+	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
+}
+
+func TestSeriesThatWasLateCountsAgainOnceItsClaimsAreFinal(t *testing.T) {
+	lender := newAgingLender(t)
+	lender.addSeries(9, registrytest.WindowMs)
+	lender.readAfter(t, lateWindowMs)
+	lender.sealSeriesClaim(9, 9, registrytest.WindowMs)
+	lender.state.AddBlocks(17)
+	lender.sealClaim(0, 26, lateWindowMs)
+	requireVerdict(t, unknown, historyUnclaimed, lender.readAfter(t, 0))
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, registrytest.WindowMs))
+}
+
+func TestDeadlinesUseTheReplicasMillisecondsOnlyWithinTheMaxClockSkew(t *testing.T) {
+	for skewMs, fractionMs := range map[int64]int64{-3_600_000: 0, -501: 0, -500: -500, 1499: 1499, 1500: 0} {
+		for excessMs, expected := range []bcrv1.VerdictKind{pending, unknown} {
+			lender := newAgingLender(t)
+			timestamp := lender.state.Chain.Header(9).Timestamp
+			lender.sealClaim(0, 9, uint64(agingMaxAgeMs-fractionMs+int64(excessMs)))
+			required, err := verdict.PolicyFromProto(&bcrv1.Policy{
+				Filter: lender.policy.Filter.ToProto(), AllowNonstandard: true, MaxAgeMs: agingMaxAgeMs, MaxLagOff: true, NowTimestamp: timestamp,
+			}, lender.state.Chain.Source, time.UnixMilli(int64(timestamp)*1000+skewMs))
+			require.NoError(t, err)
+			require.Equal(t, expected, getVerdict(t, lender.state, *required).GetKind(), "skew of %d ms", skewMs)
 		}
 	}
 }

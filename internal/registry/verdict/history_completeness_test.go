@@ -115,6 +115,10 @@ func TestLongHistoryIsComplete(t *testing.T) {
 	actual, _ := readHistory(t, state, &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: blockCount - 1}, registrytest.Borrower, 2000)
 	require.Len(t, actual.positions, blockCount*eventsPerBlock)
 	require.True(t, actual.isComplete)
+
+	const countBatchSize = 1 << 13 // The last page counts the earlier events in batches of this size.
+	aligned, _ := readHistory(t, state, &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: blockCount - 1}, registrytest.Borrower, countBatchSize)
+	require.Equal(t, actual, aligned)
 }
 
 func TestHistoryIsTheSameWithMemoryForFewOfTheClaims(t *testing.T) {
@@ -135,4 +139,64 @@ func TestHistoryIsTheSameWithMemoryForFewOfTheClaims(t *testing.T) {
 		require.Equal(t, expected, actual)
 		start = actual.Next
 	}
+}
+
+func TestHistoryHasTheMembersOfClaimsBeyondItsMemoryLimit(t *testing.T) {
+	const claimCount = registry.GroupSize - 1
+	state, limited := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers)
+	limited.SetMaxSpanCount(claimCount)
+	state.AddBlocks(claimCount, liquidation, liquidation) // Only the body of a claim has its first event.
+	for height := range uint64(claimCount) {
+		state.Seal(state.NewClaim(height, height))
+	}
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: claimCount - 1}
+	page, err := limited.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, 100)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 2*claimCount)
+}
+
+func TestRestoreInvalidatesTheCursorOfAHistory(t *testing.T) {
+	state := registrytest.New(t)
+	required := newRefutedHistory(t, state)
+	page, err := readOneEvent(t, state, required, verdict.HistoryCursor{})
+	require.NoError(t, err)
+	require.NoError(t, state.Store.BeginEpoch(2, false))
+	_, err = readOneEvent(t, state, required, *page.Next)
+	require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err))
+}
+
+func TestFinalBlockAfterAnOpenOneIsComplete(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(2, liquidation, liquidation)
+	state.Seal(state.NewClaim(1, 1))
+	state.AdvanceClock(registrytest.WindowMs)
+	state.Seal(state.NewClaim(0, 0))
+	actual, _ := readHistory(t, state, &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 1}, registrytest.Borrower, 1)
+	require.Equal(t, []uint64{1}, actual.heights)
+}
+
+func TestTargetHeightOfAHistoryIsWithinItsTargetAndItsCoverage(t *testing.T) {
+	state := newCleanRegistry(t)
+	state.AddBlocks(10)
+	state.Seal(state.NewClaim(10, 19))
+	state.AdvanceClock(registrytest.WindowMs)
+	for expected, required := range map[uint64]verdict.Policy{5: {TargetHeight: 5}, 9: {TargetTimestamp: state.Chain.Header(5).Timestamp}} {
+		required.Filter = state.NewFilter(registrytest.Liquidation)
+		page, err := readOneEvent(t, state, &required, verdict.HistoryCursor{})
+		require.NoError(t, err)
+		require.Equal(t, &expected, page.TargetHeight)
+	}
+}
+
+func TestPageThatEndsAtItsRangeLimitLeavesTheNextBlocksEvent(t *testing.T) {
+	const maxRangesPerPage = 4096
+	state := registrytest.New(t)
+	state.AddBlocks(2 * maxRangesPerPage)
+	state.AddBlocks(1, liquidation)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}
+	sealOneHeightClaims(state, required.Filter, maxRangesPerPage, thirdPartyPatterns["scattered"])
+	state.Seal(state.NewClaim(2*maxRangesPerPage, 2*maxRangesPerPage))
+	state.AdvanceClock(registrytest.WindowMs)
+	actual, pageCount := readHistory(t, state, required, registrytest.Borrower, 10)
+	require.Equal(t, []int{1, 2}, []int{len(actual.positions), pageCount})
 }

@@ -196,3 +196,12 @@ func TestUpdateBeginsNoSearchAfterItsDuration(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, int(response.GetPendingCount()), pendingCount-50)
 }
+
+func TestQueuedWalletThatASeriesMakesCleanIsNotBehind(t *testing.T) {
+	book := newCleanBook(t)
+	book.startBacklog()
+	book.state.Seal(book.state.NewSeriesClaim(10, 10))
+	book.state.AdvanceClock(registrytest.WindowMs)
+	require.Positive(t, book.receiveAfter(6*time.Second))
+	require.Equal(t, bookWalletCount, book.countReason(noReason))
+}

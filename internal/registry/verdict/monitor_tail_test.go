@@ -92,3 +92,14 @@ func TestStreamIsNotCleanOnceAClaimJoinsASeriesInTheFuture(t *testing.T) {
 	state.AdvanceClock(registrytest.WindowMs)
 	lender.requireReason(t, state, now, headInFuture)
 }
+
+func TestTailAfterAnOpenSeriesClaimNeedsNoWalletClaim(t *testing.T) {
+	state, now := newCleanRegistry(t), time.Now()
+	state.AddSeries(10)
+	state.AddBlocks(1)
+	state.Seal(state.NewSeriesClaim(10, 10))
+	state.AddBlocks(1)
+	lender := newLender(t, state, state.Chain.Header(11).Timestamp, now)
+	lender.requireReason(t, state, now, tailUnclaimed)
+	require.False(t, lender.latest[hexfield.FormatAddress(registrytest.Borrower)].GetNeedsWalletClaim())
+}

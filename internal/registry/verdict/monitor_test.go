@@ -264,3 +264,65 @@ func TestMonitorKeepsAClaimOnTheHeightThatASeriesLoses(t *testing.T) {
 	require.Nil(t, state.SubmitEvidence(seal, omitted).Err)
 	lender.requireReason(t, state, now, noReason)
 }
+
+func TestWalletsOfOneEventGetTheClaimsThatProvedItForThem(t *testing.T) {
+	state := registrytest.New(t)
+	event := ledger.Event{Contract: modelTerms[0].Contract, Topics: []common.Hash{modelTerms[0].Topic0}}
+	for _, wallet := range modelWallets {
+		event.Topics = append(event.Topics, common.BytesToHash(wallet.Bytes()))
+	}
+	state.AddBlocks(1, event)
+	filter, expected := state.NewFilter(modelTerms...), make(map[string]string)
+	for _, wallet := range modelWallets {
+		statement := state.NewClaim(0, 0)
+		statement.Subject, statement.Filter = &wallet, filter
+		expected[hexfield.FormatAddress(wallet)] = state.Seal(statement).ID.Hex()
+	}
+	lender := newSubscriber(t, verdict.Policy{Filter: filter}, modelWallets)
+	lender.checkAllVerdicts(t, state.View(), time.Now())
+	for wallet, claimID := range expected {
+		require.Equal(t, claimID, lender.latest[wallet].GetEventClaimId())
+	}
+}
+
+func TestMonitorFollowsAnySetOfLossesOfASeriesInOneUpdate(t *testing.T) {
+	const blockCount = 4
+	for lostMask := 1; lostMask < 1<<blockCount; lostMask++ {
+		state, now := registrytest.New(t), time.Now()
+		state.AddSeries(0)
+		var seals []*registry.Seal
+		for height := range uint64(blockCount) {
+			state.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Watcher))
+			seals = append(seals, state.Seal(state.NewSeriesClaim(height, height), ledger.Position{Height: height}))
+		}
+		state.AdvanceClock(registrytest.WindowMs)
+		var lenders []*subscriber
+		for firstHeight := range uint64(blockCount) {
+			for targetHeight := range uint64(blockCount) {
+				required := verdict.Policy{Filter: seals[0].Claim.Filter, FirstHeight: firstHeight, TargetTimestamp: state.Chain.Header(targetHeight).Timestamp}
+				lenders = append(lenders, newSubscriber(t, required, []common.Address{registrytest.Borrower}))
+				lenders[len(lenders)-1].requireReason(t, state, now, noReason)
+			}
+		}
+		for height, seal := range seals {
+			if lostMask>>height&1 != 0 {
+				require.Nil(t, state.SubmitEvidence(seal, ledger.Position{Height: uint64(height)}).Err)
+			}
+		}
+		for _, lender := range lenders {
+			lender.checkAllVerdicts(t, state.View(), now)
+		}
+	}
+}
+
+func TestMonitorJoinsAFinalSeriesClaimToTheFirstSealedClaimOfAWallet(t *testing.T) {
+	lender := newAgingLender(t)
+	lender.addSeries(9, 50_000)
+	lender.sealSeriesClaim(9, 9, 50_000)
+	lender.state.AddBlocks(10)
+	lender.now = lender.now.Add(120 * time.Second) // Block 19 is current.
+	lender.sealClaim(10, 19, registrytest.WindowMs)
+	lender.sealClaim(0, 8, registrytest.WindowMs)
+	requireVerdict(t, pending, historyOpen, lender.readAfter(t, 49_999))
+	requireVerdict(t, clean, noReason, lender.readAfter(t, 1))
+}

@@ -110,3 +110,27 @@ func TestStreamFollowsTheConfirmationOfItsHead(t *testing.T) {
 	state.AdvanceClock(registrytest.WindowMs)
 	lender.requireReason(t, state, now, noReason)
 }
+
+func TestStreamIsNotCleanOnceAFutureClaimFromBeforeARestartIsFinal(t *testing.T) {
+	state, start := newCleanRegistry(t), time.Now()
+	lender := newLender(t, state, state.Chain.Header(9).Timestamp-ledger.MaxClockSkewSeconds, start)
+	lender.evaluator.RecordHead(state.View(), start)
+	state.AddBlocks(1)
+	state.Seal(state.NewClaim(10, 10))
+	state.Seal(state.NewClaim(0, 0))
+	state.Restart(func() {})
+	lender.requireReason(t, state, start, noReason)
+	state.AdvanceClock(registrytest.WindowMs)
+	lender.requireReason(t, state, start, headInFuture)
+}
+
+func TestStreamKeepsAFixedTargetAsItsClockAdvances(t *testing.T) {
+	state, start := newCleanRegistry(t), time.Now()
+	message := &bcrv1.Policy{
+		Filter: state.NewFilter(registrytest.Liquidation).ToProto(), AllowNonstandard: true, MaxLagOff: true,
+		NowTimestamp: state.Chain.Header(9).Timestamp, Target: &bcrv1.Policy_ThroughTimestamp{ThroughTimestamp: state.Chain.Header(9).Timestamp},
+	}
+	required, err := verdict.PolicyFromProto(message, state.Chain.Source, start)
+	require.NoError(t, err)
+	newSubscriber(t, *required, []common.Address{registrytest.Borrower}).requireReason(t, state, start.Add(time.Hour), noReason)
+}

@@ -66,6 +66,7 @@ func TestInvalidPolicyIsRefused(t *testing.T) {
 		"no slots":               {Filter: withoutSlots.ToProto()},
 		"empty range":            {Builtin: "spark", FirstHeight: 1, Target: &bcrv1.Policy_ThroughHeight{}},
 		"large height":           {Builtin: "spark", FirstHeight: 1 << 63},
+		"large target":           {Builtin: "spark", Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: 1 << 63}},
 		"hash of another filter": {Builtin: "spark", FilterHash: withoutSlots.Hash().Hex()},
 		"lag both set and off":   {Builtin: "spark", MaxLagMs: 1, MaxLagOff: true},
 		"window above the age":   {Builtin: "spark", MinWindowMs: 48 * 3_600_000},

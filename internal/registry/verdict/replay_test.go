@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -75,4 +76,39 @@ func TestStreamThatResumesFromARevokedEventReportsEveryEvent(t *testing.T) {
 	state.Freeze()
 	state.Unfreeze(11)
 	require.Equal(t, []uint64{10, 11}, lender.receiveEventHeights(t, state, 1)[hexfield.FormatAddress(registrytest.Borrower)])
+}
+
+func TestReplayBeginsAgainOnceAnUnfreezeRevokesItsPosition(t *testing.T) {
+	state := newCleanRegistry(t)
+	lender := newSubscriber(t, verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetTimestamp: 1}, []common.Address{registrytest.Borrower})
+	lender.receiveEventHeights(t, state, 0)
+	state.AddSeries(10)
+	for _, eventCount := range []int{2, 600} {
+		state.AddBlocks(1, slices.Repeat([]ledger.Event{liquidation}, eventCount)...)
+		state.Seal(state.NewSeriesClaim(state.Chain.Head(), state.Chain.Head()))
+	}
+	lender.resumeOnNewReplica(t)
+	_, pendingCount := lender.receiveResponse(t, state.View(), time.Now())
+	require.Equal(t, 1, pendingCount)
+	state.Freeze()
+	state.Unfreeze(10)
+	require.Equal(t, []uint64{10, 10}, lender.receiveEventHeights(t, state, 0)[hexfield.FormatAddress(registrytest.Borrower)])
+}
+
+func TestReplayOfTwoKindsOfEventsAscends(t *testing.T) {
+	const eventsPerBlock = 400
+	state := newCleanRegistry(t)
+	filter := state.NewFilter(registrytest.Liquidation, unrelatedTerm)
+	lender := newSubscriber(t, verdict.Policy{Filter: filter, TargetTimestamp: 1}, []common.Address{registrytest.Borrower})
+	lender.receiveEventHeights(t, state, 0)
+	definition := state.NewSeriesDefinition()
+	definition.Filter, definition.FirstHeight = filter, new(uint64(10))
+	state.MustApply(registry.EncodeAddSeries(definition))
+	state.AddBlocks(1, slices.Repeat([]ledger.Event{liquidation}, eventsPerBlock)...)
+	state.AddBlocks(1, slices.Repeat([]ledger.Event{ledgertest.NewEvent(unrelatedTerm, registrytest.Borrower)}, eventsPerBlock)...)
+	statement := state.NewSeriesClaim(10, 11)
+	statement.Filter = filter
+	state.Seal(statement)
+	expected := slices.Concat(slices.Repeat([]uint64{10}, eventsPerBlock), slices.Repeat([]uint64{11}, eventsPerBlock))
+	require.Equal(t, expected, lender.receiveEventHeights(t, state, 1)[hexfield.FormatAddress(registrytest.Borrower)])
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -77,4 +78,30 @@ func TestGroupedClaimsCountAtTheirDeadlineBehindAnOpenClaim(t *testing.T) {
 	requireVerdict(t, clean, noReason, getVerdict(t, state, verdict.Policy{TargetHeight: 499}))
 	require.NoError(t, state.Store.BeginEpoch(2, false))
 	requireVerdict(t, clean, noReason, getVerdict(t, state, verdict.Policy{TargetHeight: 499}))
+}
+
+func TestVerdictCountsEachClaimBeyondItsMemoryLimit(t *testing.T) {
+	const claimCount = registry.GroupSize - 1
+	state, limited, terms := registrytest.New(t), verdict.NewEvaluator(loadInlineMembers), deriveTerms(claimCount)
+	limited.SetMaxSpanCount(claimCount)
+	state.AddBlocks(1)
+	for _, term := range terms {
+		sealTermRanges(state, term, 0, 0)
+	}
+	state.AdvanceClock(registrytest.WindowMs)
+	requireVerdict(t, clean, noReason, readLinearizably(t, limited, state, &verdict.Policy{Filter: state.NewFilter(terms...)}, registrytest.Borrower))
+}
+
+func TestOpenClaimAmongFinalRenewalsOfItsGroupIsNotClean(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(500)
+	sealOneHeightClaims(state, state.NewFilter(registrytest.Liquidation), 500, func(index uint64, statement *claim.Claim) {
+		if index == 100 {
+			statement.WindowMs++
+		}
+	})
+	state.AdvanceClock(registrytest.WindowMs)
+	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 499})
+	requireVerdict(t, pending, historyOpen, actual)
+	require.EqualValues(t, 99, actual.GetFinalHeight())
 }

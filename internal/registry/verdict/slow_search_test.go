@@ -177,3 +177,43 @@ func TestCleanVerdictsAreCurrentUnlessACleanOrUnevaluatedWalletIsPending(t *test
 		require.Equal(t, kind != clean, wallet.lastResponse.GetCleanVerdictsCurrent())
 	}
 }
+
+// sealSlowClaims seals claims of other terms through the head, whose search yields too often for a quick one.
+func sealSlowClaims(state *registrytest.Registry, wallet common.Address) {
+	filters := []*claim.Filter{state.NewFilter(modelTerms[0]), state.NewFilter(modelTerms[1])}
+	sealOneHeightClaims(state, filters[0], 5000, func(index uint64, statement *claim.Claim) {
+		statement.Subject, statement.Filter, statement.Bond = &wallet, filters[index%2], registrytest.Bond
+		statement.FromHeight, statement.ThroughHeight = 0, state.Chain.Head()
+	})
+}
+
+func TestResultOfAnAbandonedSlowSearchGoesToNoOtherWallet(t *testing.T) {
+	wallet := newSlowWallet(t)
+	sealSlowClaims(wallet.state, common.MaxAddress)
+	wallet.wallets = append(wallet.wallets, common.MaxAddress)
+	wallet.resumeOnNewReplica(t)
+	t.Cleanup(wallet.monitor.Close)
+	require.Nil(t, wallet.updateSlowly(func() {}))
+	wallet.state.AddBlocks(1, liquidation)
+	wallet.state.Seal(wallet.state.NewClaim(11, 11))
+	requireVerdict(t, unknown, historyUnclaimed, wallet.checkAllVerdicts(t, wallet.state.View(), wallet.now)[1])
+}
+
+func TestSlowWalletKeepsAClaimOnTheHeightThatASeriesLoses(t *testing.T) {
+	state, now := registrytest.New(t), time.Now()
+	state.AddBlocks(10)
+	state.AddSeries(0)
+	state.Seal(state.NewSeriesClaim(0, 9))
+	state.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Watcher))
+	omitted := ledger.Position{Height: 10}
+	seal := state.Seal(state.NewSeriesClaim(10, 10), omitted)
+	state.Seal(state.NewClaim(10, 10))
+	state.AddBlocks(1)
+	sealSlowClaims(state, registrytest.Borrower)
+	state.AdvanceClock(registrytest.WindowMs)
+	lender := newSubscriber(t, verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 10}, []common.Address{registrytest.Borrower})
+	t.Cleanup(lender.monitor.Close)
+	lender.requireReason(t, state, now, noReason)
+	require.Nil(t, state.SubmitEvidence(seal, omitted).Err)
+	lender.requireReason(t, state, now, noReason)
+}

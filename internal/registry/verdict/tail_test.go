@@ -295,3 +295,54 @@ func TestFirstHeightAboveARecentHeadIsUnclaimed(t *testing.T) {
 	required.FirstHeight, required.MinHeadTimestamp = 20, 1
 	requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, newCleanRegistry(t), required))
 }
+
+func TestHeadIsTooOldByTheFurthestSeriesOfThePolicysTerms(t *testing.T) {
+	windowsMs := []uint64{50_000, 60_000}
+	for furthestIndex := range windowsMs {
+		lender := newAgingLender(t)
+		state := lender.state
+		for _, windowMs := range windowsMs {
+			lender.addSeries(5, windowMs)
+		}
+		lender.sealSeriesClaim(5, 9, windowsMs[1-furthestIndex])
+		state.AddBlocks(1)
+		lender.sealSeriesClaim(5, 10, windowsMs[furthestIndex])
+		required := verdict.Policy{TargetTimestamp: 1, MaxLag: maxLag, MinHeadTimestamp: state.Chain.Header(10).Timestamp}
+		requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, state, required))
+		required.MinHeadTimestamp++
+		requireVerdict(t, unknown, headTooOld, getVerdict(t, state, required))
+		required.Filter = state.NewFilter(unrelatedTerm)
+		requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, state, required))
+	}
+}
+
+func TestSeriesWithoutAFirstHeightCoversNothing(t *testing.T) {
+	state := registrytest.New(t)
+	state.MustApply(registry.EncodeAddSeries(state.NewSeriesDefinition()))
+	requireVerdict(t, unknown, historyUnclaimed, getVerdict(t, state, verdict.Policy{}))
+}
+
+func TestFinalClaimWithALowBondStaysInTheTailUnderNewWatchers(t *testing.T) {
+	state := newCleanRegistry(t)
+	state.AddBlocks(1)
+	older, tail := state.NewClaim(0, 0), state.NewClaim(10, 10)
+	older.WindowMs, tail.Bond = 1<<20, 2
+	state.Seal(older) // It stays open, and unswept under the new watchers.
+	state.Seal(tail)
+	state.AdvanceClock(registrytest.WindowMs)
+	state.MustApply(registry.EncodeSweepQuorum(claim.SweepQuorum{Watchers: []common.Address{{1}}, Threshold: 1}))
+	requireVerdict(t, clean, noReason, getVerdict(t, state, verdict.Policy{TargetTimestamp: 1, MinBond: 3, MaxLag: maxLag}))
+}
+
+func TestSweptClaimCountsInAGroupOfUnsweptOnes(t *testing.T) {
+	state := registrytest.New(t, designateWatcher)
+	state.AddBlocks(10)
+	first := state.NewClaim(0, 9)
+	first.WindowMs = 1 << 20
+	state.Seal(first)
+	reportSweep(state, false)
+	sealOneHeightClaims(state, first.Filter, 500, func(_ uint64, statement *claim.Claim) {
+		statement.FromHeight, statement.ThroughHeight, statement.WindowMs = 0, 9, first.WindowMs
+	})
+	require.Equal(t, new(uint64(9)), getVerdict(t, state, verdict.Policy{TargetHeight: 9}).SweptHeight)
+}
