@@ -24,6 +24,8 @@ const (
 	probeDelay = 150 * time.Millisecond
 	// probeTimeout is the time that a replica has to answer after the first of the others has.
 	probeTimeout = 200 * time.Millisecond
+	// lateAnswerLifetime exceeds the timeout of a probe and a round of attempts.
+	lateAnswerLifetime = 10 * time.Second
 	// maxProbeConnections to one replica lets a probe pass one that was lost.
 	maxProbeConnections = 2
 )
@@ -73,11 +75,19 @@ func (d *silenceDetector) isKnownSilent(index int64) bool {
 	return roundTime != nil && time.Since(*roundTime) < failurePenalty && !d.isHeardSince(index, *roundTime)
 }
 
+// hasAnsweredLate reports whether the replica at index missed a round of probes within the last lateAnswerLifetime, and has
+// sent data since.
+func (d *silenceDetector) hasAnsweredLate(index int64) bool {
+	roundTime := d.silentAt[index].Load()
+	return roundTime != nil && time.Since(*roundTime) < lateAnswerLifetime && d.isHeardSince(index, *roundTime)
+}
+
 // cancelOnSilence returns a copy of ctx that ends with errSilent if the current replica sends nothing for delay and then
-// fails a probe.
+// fails a probe. After a failure, it spares a replica that has answered late: that one may be farther away than a near one
+// that answers probes but has no quorum.
 func (f *failover) cancelOnSilence(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
 	replicas, index := f.replicas, f.index
-	if len(replicas.urls) == 1 || f.waitsForTimeout {
+	if len(replicas.urls) == 1 || f.waitsForTimeout || f.failureCount > 0 && replicas.silence.hasAnsweredLate(index) {
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

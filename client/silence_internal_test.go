@@ -15,6 +15,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -141,4 +142,36 @@ func TestKnownIssueThreeHostsThatFailInTurnDelayACall(t *testing.T) {
 		require.Greater(t, time.Since(startTime), time.Second)
 		time.Sleep(dialTimeout) // The probes must end inside the bubble.
 	})
+}
+
+// distantMajority is a transport whose first replica answers at once, without a quorum. The others are roundTripTime away.
+type distantMajority struct{ roundTripTime time.Duration }
+
+func (d distantMajority) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Host == "127.0.0.1:1" {
+		return electingCluster{electionTime: time.Now().Add(time.Hour)}.RoundTrip(request)
+	}
+	if err := wait.Sleep(request.Context(), d.roundTripTime); err != nil {
+		return nil, err
+	}
+	return silenceTimes{}.RoundTrip(request)
+}
+
+func TestCallReachesADistantMajorityPastANearReplicaWithoutQuorum(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var urls []string
+			for port := 1; port <= 5; port++ {
+				urls = append(urls, fmt.Sprint("http://127.0.0.1:", port))
+			}
+			created, err := New(Config{ReplicaURLs: urls, DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true})
+			require.NoError(t, err)
+			created.replicas.httpClient.Transport, created.replicas.silence.httpClient.Transport = distantMajority{roundTripTime}, distantMajority{roundTripTime}
+			startTime := time.Now()
+			_, err = created.GetClaim(t.Context(), &bcrv1.GetClaimRequest{})
+			assert.NoError(t, err)
+			assert.Less(t, time.Since(startTime), time.Second+3*roundTripTime)
+			time.Sleep(dialTimeout) // The probes must end inside the bubble.
+		})
+	}
 }

@@ -6,7 +6,7 @@ import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Verdict, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
-import { probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
+import { hasAnsweredLate, probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
 import { UploadQueue } from "./upload-queue.js";
 
 const maxBackoffMs = 200;
@@ -69,18 +69,17 @@ export class FailoverTransport implements Transport {
         if (silent !== lastServer) triedServers.add(silent);
     };
     let wasSilent = false;
-    for (;;) {
+    for (let isRetry = false; ; isRetry = true) {
       signal?.throwIfAborted();
       const { server, isAvoided } = this.#servers.selectServer(triedServers);
       const endsRound = triedServers.add(server).size === this.#servers.size;
       const attempt = new AbortController();
       const abortAttempt = () => attempt.abort();
       // Hosts that fail together do not fail at the same instant, so the next one is probed sooner.
-      const stopMonitoring = this.#servers.abortOnSilence(
-        server,
-        attempt,
-        silenceMs - (wasSilent || lacksQuorum() ? probeDelayMs : 0),
-      );
+      const delayMs = silenceMs - (wasSilent || lacksQuorum() ? probeDelayMs : 0);
+      // A server that has answered late may be farther away than a near one that answers probes but has no quorum.
+      const stopMonitoring =
+        isRetry && hasAnsweredLate(server) ? undefined : this.#servers.abortOnSilence(server, attempt, delayMs);
       signal?.addEventListener("abort", abortAttempt);
       server.attemptCount++;
       try {
@@ -89,7 +88,7 @@ export class FailoverTransport implements Transport {
         server.attemptCount--;
         wasSilent = attempt.signal.aborted;
         signal?.removeEventListener("abort", abortAttempt);
-        stopMonitoring();
+        stopMonitoring?.();
         abortAttempt();
       }
       skipSilentServers(server);

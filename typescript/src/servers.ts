@@ -9,6 +9,8 @@ export const probeDelayMs = 150;
 /** The time that a server has to answer a probe after the first of the others has. */
 const probeTimeoutMs = 200;
 const maxProbeDurationMs = 3000;
+/** Exceeds the timeout of a probe and a round of attempts. */
+const lateAnswerLifetimeMs = 10_000;
 
 /** The times are values of performance.now. */
 export interface Server {
@@ -156,6 +158,11 @@ function reportDownload(response: Response, onData: (byteCount: number) => void)
     },
   });
   return new Response(response.body.pipeThrough(counter), response);
+}
+
+/** Reports whether server missed a round of probes within the last lateAnswerLifetimeMs, and has answered since. */
+export function hasAnsweredLate(server: Server): boolean {
+  return performance.now() - server.silentAt < lateAnswerLifetimeMs && server.heardAt >= server.silentAt;
 }
 
 export function recordAnswer(server: Server): void {

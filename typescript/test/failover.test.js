@@ -161,6 +161,18 @@ test("a call after NO_QUORUM waits for silent replicas only once", async () => {
   assert.ok(silentCallCount <= maxCallCount, `${silentCallCount} calls to silent replicas, expected at most ${maxCallCount}`);
 });
 
+test("a call reaches a distant majority past a near replica without a quorum", async () => {
+  const callRegistry = (roundTripMs) => {
+    const fetch = async (url, { signal }) => {
+      if (url.startsWith(sevenUrls[0])) return url.endsWith("/readyz") ? sendSuccess() : noQuorum();
+      await sleep(roundTripMs, undefined, { signal });
+      return sendSuccess();
+    };
+    return new Client({ replicaUrls: sevenUrls.slice(0, 3), fetch, retryTimeoutMs: 10_000 }).registry.getRegistry({});
+  };
+  await Promise.all(Array.from({ length: 17 }, (_, index) => callRegistry(400 + 50 * index)));
+});
+
 test("an unconfirmed verdict is read from the other replicas", async () => {
   const sendVerdict = (reason) => () =>
     new Response(toBinary(GetVerdictResponseSchema, create(GetVerdictResponseSchema, { verdict: { reason } })), sendSuccess());
