@@ -23,7 +23,7 @@ faults: a crash of the race detector, and a client that waited too long.
 **Fix.** Those tests also run on one processor under the race detector (`racedetector.LimitProcessors`). Without it they still use all.
 
 **Still possible.** The other packages' bubbles have no such limit. `internal/node/api`, `internal/node/sealing`, `internal/rpc/admission` and
-`internal/rpc/httpserver` ran 70, 67, 4 and 5 times without a crash.
+`internal/rpc/httpserver` ran 70, 67, 4 and 5 times without a crash, and those of eleven further packages 12 to 85 times each.
 
 ## A client retried misconfigured URLs until its timeout
 
