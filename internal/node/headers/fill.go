@@ -2,7 +2,9 @@ package headers
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -67,7 +69,12 @@ func (s *Store) fillRange(ctx context.Context, view *View, heights heightRange) 
 	if err != nil {
 		return err
 	}
-	return s.table.writeEntries(heights.From-s.config.Source.FirstHeight, entries)
+	s.unfinishedWriteTime.CompareAndSwap(nil, new(time.Now()))
+	err = s.table.writeEntries(heights.From-s.config.Source.FirstHeight, entries)
+	if err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		s.unfinishedWriteTime.Store(nil)
+	}
+	return err
 }
 
 // waitForTask assigns a chunk to the caller. It returns nil when ctx has ended.

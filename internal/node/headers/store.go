@@ -28,6 +28,8 @@ import (
 const (
 	waitTimeout        = 500 * time.Millisecond
 	failureLogInterval = 10 * time.Second
+	// defaultWriteTimeout is how long the writes to the table may fail or hang before CheckWritable reports it.
+	defaultWriteTimeout = 10 * time.Second
 )
 
 // Config configures a Store. Sources, Logger and Metrics are optional.
@@ -50,6 +52,9 @@ type Store struct {
 	failureLog     rate.Sometimes
 	// view is that of the latest checkpoint, or nil. It changes only under mutex.
 	view atomic.Pointer[View]
+	// unfinishedWriteTime is the start of the first write since the last one that succeeded or found the disk full, or nil.
+	unfinishedWriteTime atomic.Pointer[time.Time]
+	writeTimeout        time.Duration
 
 	mutex sync.Mutex
 	// chunks has one element for each chunk up to the view's checkpoint, and never shrinks.
@@ -69,11 +74,12 @@ func Open(config Config) (*Store, error) {
 	}
 	factory := promauto.With(config.Metrics)
 	store := &Store{
-		config:     config,
-		sources:    client.NewSourceSet(config.Sources...),
-		table:      opened,
-		failureLog: rate.Sometimes{Interval: failureLogInterval},
-		progressed: make(chan struct{}),
+		config:       config,
+		sources:      client.NewSourceSet(config.Sources...),
+		table:        opened,
+		failureLog:   rate.Sometimes{Interval: failureLogInterval},
+		progressed:   make(chan struct{}),
+		writeTimeout: defaultWriteTimeout,
 		fetchedHeaders: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "bcr_headers_fetched_total", Help: "Headers fetched from a source or a peer.",
 		}, []string{"origin"}),
@@ -154,6 +160,16 @@ func (s *Store) GetHeaderCount() uint64 {
 		}
 	}
 	return count
+}
+
+// CheckWritable returns an error while the disk keeps the table from following the checkpoint. It ignores an outage of the sources and a full
+// disk, which can affect every replica at once.
+func (s *Store) CheckWritable() error {
+	if startTime := s.unfinishedWriteTime.Load(); startTime != nil && time.Since(*startTime) >= s.writeTimeout {
+		return apierror.New(apierror.StorageFailure, "writes to %s have failed or hung for %s, so this replica seals no claim on new blocks",
+			s.config.Directory, time.Since(*startTime).Round(time.Second))
+	}
+	return nil
 }
 
 // reportProgress requires s.mutex.

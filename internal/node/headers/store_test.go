@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -214,4 +215,34 @@ func FuzzPeerMessages(f *testing.F) {
 			require.Equal(t, valid[:], response)
 		}
 	})
+}
+
+func TestStoreIsUnwritableOnlyWhileItsOwnWritesFail(t *testing.T) {
+	source := newSource(3, 0, common.Address{})
+	store, err := Open(Config{
+		Directory: t.TempDir(), Source: source.chain.Source, Transport: transporttest.NewCluster(t, 1)[0], Sources: []bcrv1connect.SourceServiceClient{source},
+	})
+	require.NoError(t, err)
+	defer store.Close()
+	store.writeTimeout = 0
+	store.SetCheckpoint(source.getCheckpoint(), nil)
+	fillTable := func() error {
+		return store.fillRange(t.Context(), store.view.Load(), heightRange{firstHeight, source.chain.Head()})
+	}
+	source.isDown.Store(true)
+	require.Error(t, fillTable())
+	require.NoError(t, store.CheckWritable())
+
+	source.isDown.Store(false)
+	writable := store.table.file
+	readOnly, err := os.Open(writable.Name())
+	require.NoError(t, err)
+	defer readOnly.Close()
+	store.table.file = readOnly
+	require.Error(t, fillTable())
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(store.CheckWritable()))
+
+	store.table.file = writable
+	require.NoError(t, fillTable())
+	require.NoError(t, store.CheckWritable())
 }
