@@ -45,6 +45,8 @@ type memoryCluster struct {
 	httpClient                *http.Client
 	// fileSystems[i] is the disk of the replica at urls[i].
 	fileSystems []vfs.FS
+	// configs[i] is the configuration of that replica.
+	configs []node.Config
 	// failsStateReads[i] makes the reads of that replica's state tables fail with EIO.
 	failsStateReads [provision.DefaultReplicaCount]atomic.Bool
 }
@@ -88,8 +90,8 @@ func startMemoryCluster(t *testing.T, config node.Config) *memoryCluster {
 	c.stopReplica = make([]func(), len(replicas))
 	for index, replica := range replicas {
 		config := config
-		config.DataDirectory, config.FS = c.Layout.ReplicaDirectory(replica.ID), newUnreliableDisk(&c.failsStateReads[index])
-		c.fileSystems = append(c.fileSystems, config.FS)
+		config.DataDirectory, config.FS = c.Layout.ReplicaDirectory(replica.ID), failReads(vfs.NewMem(), "generation-1-", c.failsStateReads[index].Load)
+		c.fileSystems, c.configs = append(c.fileSystems, config.FS), append(c.configs, config)
 		c.startReplica = append(c.startReplica, func() {
 			c.stopReplica[index] = load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, node.Run(ctx, config)) })
 			t.Cleanup(c.stopReplica[index])

@@ -13,9 +13,21 @@ import (
 
 const peerStatusTimeout = 2 * time.Second
 
-// isMajorityIntact reports whether other replicas with intact data are a majority of the voters. The caller's data is not
-// intact meanwhile, so the replicas that discard theirs on this answer are a minority.
-func (n *node) isMajorityIntact() bool {
+type statusPredicate func(*bcrv1.GetReplicaStatusResponse) bool
+
+// isStateReplaceable needs no quorum, because the log stays a witness while the state is replaced.
+func (n *node) isStateReplaceable() bool {
+	return n.hasMajority((*bcrv1.GetReplicaStatusResponse).GetDataIntact)
+}
+
+// isLogReplaceable counts only ready replicas. Before its recovery, a log may be an old copy or lack its last record.
+func (n *node) isLogReplaceable() bool {
+	return n.hasMajority((*bcrv1.GetReplicaStatusResponse).GetReady)
+}
+
+// hasMajority reports whether the other replicas that meet predicate are a majority of the voters. The caller does not meet it
+// meanwhile, so the replicas that discard their data on this answer are a minority.
+func (n *node) hasMajority(predicate statusPredicate) bool {
 	var urls []string
 	for _, initial := range n.identity.Genesis.Replicas {
 		urls = append(urls, initial.ClientURL)
@@ -26,7 +38,7 @@ func (n *node) isMajorityIntact() bool {
 		}
 	}
 	var newest *bcrv1.GetReplicaStatusResponse
-	for _, status := range n.fetchIntactStatuses(urls) {
+	for _, status := range n.fetchStatuses(urls, predicate) {
 		if status.GetCommitIndex() >= newest.GetCommitIndex() {
 			newest = status
 		}
@@ -35,11 +47,11 @@ func (n *node) isMajorityIntact() bool {
 	for _, voter := range newest.GetVoters() {
 		urls = append(urls, voter.GetClientUrl())
 	}
-	return 2*len(n.fetchIntactStatuses(urls)) > len(urls)
+	return 2*len(n.fetchStatuses(urls, predicate)) > len(urls)
 }
 
-// fetchIntactStatuses returns, by id, the status of each other replica at urls that has intact data.
-func (n *node) fetchIntactStatuses(urls []string) map[uint64]*bcrv1.GetReplicaStatusResponse {
+// fetchStatuses returns, by id, the status of each other replica at urls that meets predicate.
+func (n *node) fetchStatuses(urls []string, predicate statusPredicate) map[uint64]*bcrv1.GetReplicaStatusResponse {
 	ctx, cancel := context.WithTimeout(context.Background(), peerStatusTimeout)
 	defer cancel()
 	urls = slices.Compact(slices.Sorted(slices.Values(urls)))
@@ -59,11 +71,11 @@ func (n *node) fetchIntactStatuses(urls []string) map[uint64]*bcrv1.GetReplicaSt
 		})
 	}
 	_ = calls.Wait() // A replica without an answer does not count.
-	intact := map[uint64]*bcrv1.GetReplicaStatusResponse{}
+	matching := map[uint64]*bcrv1.GetReplicaStatusResponse{}
 	for _, status := range statuses {
-		if status.GetDataIntact() && status.GetReplicaId() != n.identity.ID {
-			intact[status.GetReplicaId()] = status
+		if predicate(status) && status.GetReplicaId() != n.identity.ID {
+			matching[status.GetReplicaId()] = status
 		}
 	}
-	return intact
+	return matching
 }

@@ -1,9 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"io/fs"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,11 +16,11 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// newUnreliableDisk returns a disk in memory. While isFailing is set, the files of its first state are unreadable.
-func newUnreliableDisk(isFailing *atomic.Bool) vfs.FS {
-	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+// failReads makes the files whose path contains pathPart unreadable while isFailing returns true.
+func failReads(disk vfs.FS, pathPart string, isFailing func() bool) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
-		if isRead && isFailing.Load() && strings.Contains(operation.Path, "generation-1-") {
+		if isRead && isFailing() && strings.Contains(operation.Path, pathPart) {
 			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
 		}
 		return nil
@@ -49,5 +49,27 @@ func TestUnreadableStateIsReplacedOnlyWhileAMajorityIsIntact(t *testing.T) {
 		for index := range c.urls {
 			require.True(t, c.isServing(index), "replica %d", index+1)
 		}
+	})
+}
+
+func TestUnreadableLogIsReplacedOnlyWhileAMajorityHasRecovered(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		runWithUnreadableLog := func() error {
+			config := c.configs[0]
+			config.FS = failReads(config.FS, "/raft/", func() bool { return true })
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			return node.Run(ctx, config)
+		}
+		runConcurrently(len(c.urls), func(index int) { c.stopReplica[index]() })
+		for index := 2; index < len(c.urls); index++ { // These three cannot tell that their disks are current.
+			c.startReplica[index]()
+		}
+		time.Sleep(5 * time.Second)
+		require.ErrorIs(t, runWithUnreadableLog(), syscall.EIO)
+
+		c.startReplica[1]()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, runWithUnreadableLog())
 	})
 }
