@@ -8,3 +8,6 @@
 - **Test:** `TestDevIsReadyOnlyOnceItsSourceHasAnIndex`.
 - **Cost:** the start takes as long as the slowest source's index build.
 - **Failed attempts:** none.
+
+**A later find.** After Ctrl-C during that wait, `bcr dev` still printed that the cluster was ready, as an independent tester, a model, saw in the code. It now exits without that message.
+The test is `TestDevThatIsInterruptedDuringTheIndexWaitDoesNotReportReadiness`.

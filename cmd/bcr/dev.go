@@ -105,7 +105,7 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	defer cluster.Close()
 	indexCtx, cancel := context.WithTimeout(command.Context(), devIndexTimeout)
 	defer cancel()
-	if err := cluster.WaitForSourceIndexes(indexCtx); err != nil {
+	if err := cluster.WaitForSourceIndexes(indexCtx); err != nil && command.Context().Err() == nil {
 		fmt.Fprintln(command.ErrOrStderr(), "Claims cannot be prepared yet:", err)
 	}
 	seriesCtx, cancel := context.WithTimeout(command.Context(), devSeriesTimeout)
@@ -115,6 +115,11 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 		_, err = cluster.WaitForHealth(seriesCtx, func(health *bcrv1.Health) bool {
 			return health.GetBlockingLink() == "" || health.GetBlockingLink() == "chain"
 		})
+	}
+	select {
+	case <-command.Context().Done():
+		return nil
+	default:
 	}
 	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "Verdicts are not current yet:", err)

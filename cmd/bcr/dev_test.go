@@ -129,3 +129,26 @@ func TestDevIsReadyOnlyOnceItsSourceHasAnIndex(t *testing.T) {
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
 	require.NoError(t, dev.Wait())
 }
+
+func TestDevThatIsInterruptedDuringTheIndexWaitDoesNotReportReadiness(t *testing.T) {
+	layout := provision.Layout(t.TempDir())
+	first, _ := startDev(t, string(layout), "--keepers=0")
+	require.NoError(t, first.Process.Signal(os.Interrupt))
+	require.NoError(t, first.Wait())
+	// Without its keys the source publishes no checkpoint, but it indexes the registry's once the replicas run.
+	for _, name := range []string{"attestors", "index"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(layout.SourceDirectory(), name)))
+	}
+
+	var output strings.Builder
+	dev := exec.CommandContext(t.Context(), first.Path, first.Args[1:]...)
+	dev.Stdout, dev.Stderr = &output, os.Stderr
+	require.NoError(t, dev.Start())
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(layout.SourceDirectory(), "index", "checkpoint.json"))
+		return err == nil
+	}, 2*time.Minute, 100*time.Millisecond)
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	_ = dev.Wait() // The exit code depends on whether the start had ended.
+	require.NotContains(t, output.String(), "is ready")
+}
