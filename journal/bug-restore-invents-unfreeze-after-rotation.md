@@ -6,12 +6,13 @@
 
 **Cause:** The state lacks the attestors of an unfreeze before rules version 4, and the restore substituted the next known set.
 
-**Fix:** The set comes from the state, the backup's genesis file or `bcr restore --genesis`. Otherwise the restore refuses.
+**Fix:** The set comes from the state, the backup's genesis file or `bcr restore --genesis`. It must verify the stored rotation that ended its epoch. Otherwise the
+restore refuses, and names that rotation's signers, from which an operator who has lost the keys can write a record.
 
 **Tests:** `TestRestoreTakesReplacedAttestorsOfAnEarlierUnfreezeOnlyFromAGenesisFile`.
 
-**Reproductions:** `restore-invents-unfreeze-after-rotation`.
+**Reproductions:** `restore-invents-unfreeze-after-rotation`, `restore-accepts-wrong-unfreeze-attestors`.
 
 **Cost:** Such a restore needs the published file, or the arguments of the unfreeze.
 
-**Failed attempts:** None. The set cannot be derived from the stored attestations, because a submitter can add those of any key.
+**Failed attempts:** The first fix accepted any keys. The set cannot be derived from the stored attestations, because a submitter can add those of any key.

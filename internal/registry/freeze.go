@@ -112,12 +112,21 @@ func (t *transaction) isRepeatedUnfreeze(attestors ledger.AttestorSet, lastGoodH
 	if installed.GetEpoch() == attestors.Epoch || t.rulesVersion < 4 {
 		return proto.Equal(installed, attestors.ToProto()), nil
 	}
+	rotation, err := t.FindRotationFrom(attestors.Epoch)
+	return rotation != nil && attestors.VerifyRotation(t.settings.source.ID, *rotation) == nil, err
+}
+
+// FindRotationFrom returns the rotation that ended the attestor epoch, or nil.
+func (r *reader) FindRotationFrom(epoch uint64) (*ledger.Rotation, error) {
 	var message bcrv1.Rotation
-	if found, err := t.getMessage(rotationTable.makeKey(attestors.Epoch+1), &message); !found || err != nil {
-		return false, err
+	if found, err := r.getMessage(rotationTable.makeKey(epoch+1), &message); !found || err != nil {
+		return nil, err
 	}
 	rotation, err := ledger.RotationFromProto(&message)
-	return err == nil && attestors.VerifyRotation(t.settings.source.ID, rotation) == nil, err
+	if err != nil {
+		return nil, err
+	}
+	return &rotation, nil
 }
 
 // findLatestValidCheckpoint returns the last committed checkpoint that is not revoked, or nil.

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
@@ -226,6 +228,12 @@ func TestRestoreTakesReplacedAttestorsOfAnEarlierUnfreezeOnlyFromAGenesisFile(t 
 	config.Published, otherRegistry.Unfreezes = otherRegistry, []genesis.Unfreeze{expected}
 	_, err = Restore(t.Context(), config)
 	require.ErrorContains(t, err, "but the backup is of registry")
+
+	mistyped := expected
+	mistyped.Attestors.Threshold, mistyped.Attestors.PublicKeys = 1, []ed25519.PublicKey{bytes.Repeat([]byte{1}, ed25519.PublicKeySize)}
+	config.Published, document.Unfreezes = document, []genesis.Unfreeze{mistyped}
+	_, err = Restore(t.Context(), config)
+	require.ErrorContains(t, err, hexutil.Encode(expected.Attestors.PublicKeys[0]), "the error must name the signers of the rotation")
 
 	laterUnfreeze := expected
 	laterUnfreeze.Attestors.Epoch = 4

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -23,9 +25,6 @@ func addUnfreezes(document, published *genesis.Genesis, view *registry.View) (er
 	}
 	for _, revocation := range view.ListRevocations() {
 		epoch, unfreeze := revocation.GetAttestorEpoch(), genesis.Unfreeze{LastGoodHeight: revocation.GetLastGoodHeight()}
-		recordIndex := slices.IndexFunc(records, func(record genesis.Unfreeze) bool {
-			return record.Attestors.Epoch == epoch && record.LastGoodHeight == unfreeze.LastGoodHeight
-		})
 		switch {
 		case revocation.GetAttestors() != nil:
 			if unfreeze.Attestors, err = ledger.AttestorSetFromProto(revocation.GetAttestors()); err != nil {
@@ -33,14 +32,36 @@ func addUnfreezes(document, published *genesis.Genesis, view *registry.View) (er
 			}
 		case epoch == view.AttestorEpoch():
 			unfreeze.Attestors = view.Attestors()
-		case recordIndex >= 0:
-			unfreeze = records[recordIndex]
 		default:
-			return fmt.Errorf("the backup lacks the attestors of an earlier release's unfreeze to attestor epoch %d: set --genesis to the file "+
-				`that bcr cluster unfreeze updated, or to a copy of the old genesis file whose "unfreezes" list has that command's values: `+
-				`{"last_good_height": %d, "attestors": {"epoch": %[1]d, "threshold": COUNT, "public_keys": ["PUBLIC_KEY", ...]}}`, epoch, unfreeze.LastGoodHeight)
+			if unfreeze, err = findRecord(records, epoch, unfreeze.LastGoodHeight, view); err != nil {
+				return err
+			}
 		}
 		document.MergeUnfreeze(unfreeze)
 	}
 	return nil
+}
+
+// findRecord returns the first of records for an unfreeze whose attestors have signed the rotation that ended epoch, if one did.
+func findRecord(records []genesis.Unfreeze, epoch, lastGoodHeight uint64, view *registry.View) (genesis.Unfreeze, error) {
+	rotation, err := view.FindRotationFrom(epoch)
+	if err != nil {
+		return genesis.Unfreeze{}, err
+	}
+	for _, record := range records {
+		if record.Attestors.Epoch == epoch && record.LastGoodHeight == lastGoodHeight &&
+			(rotation == nil || record.Attestors.VerifyRotation(rotation.SourceID, *rotation) == nil) {
+			return record, nil
+		}
+	}
+	var requirement string
+	if rotation != nil {
+		requirement = "; COUNT of those keys must be among the signers of the next rotation:"
+		for _, attestation := range rotation.Attestations {
+			requirement += " " + hexutil.Encode(attestation.PublicKey)
+		}
+	}
+	return genesis.Unfreeze{}, fmt.Errorf("the backup lacks the attestors of an earlier release's unfreeze to attestor epoch %d: set --genesis to the file "+
+		`that bcr cluster unfreeze updated, or to a copy of the old genesis file whose "unfreezes" list has that command's values: `+
+		`{"last_good_height": %d, "attestors": {"epoch": %[1]d, "threshold": COUNT, "public_keys": ["PUBLIC_KEY", ...]}}%[3]s`, epoch, lastGoodHeight, requirement)
 }
