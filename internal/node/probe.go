@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
 const (
@@ -25,6 +26,11 @@ type listenerProbe struct {
 	// probeWorkers waits in the queue of refutations.
 	probeWorkers func(context.Context) error
 	isServing    atomic.Bool
+}
+
+// isAcceptingRefutations is the replica's input to the challenge clock. The probe misses a refusal between two of its connections.
+func (n *node) isAcceptingRefutations() bool {
+	return n.probe.isServing.Load() && !admission.IsListenerShedding(n.listener) && n.server.IsAcceptingRefutations()
 }
 
 func (p *listenerProbe) runProbes(ctx context.Context) {

@@ -108,6 +108,7 @@ func (e *exchange) discardBody(request *http.Request) *http.Request {
 		_ = request.Body.Close()
 	} else if request.ContentLength != 0 {
 		_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(time.Now().Add(stallTimeout))
+		setAwaitingBody(request.Context(), e.abortRead) // net/http reads the body before it sends a large response.
 	}
 	stripped := *request
 	stripped.Body, stripped.ContentLength = http.NoBody, 0
@@ -154,7 +155,7 @@ func (e *exchange) receiveBody(request *http.Request) ([]byte, error) {
 		return nil, err
 	}
 	defer releaseUpload()
-	if e.class.isBidirectional {
+	if e.class.isBidirectional || e.class.ignoresBody {
 		return nil, nil
 	}
 	e.buffer = getBuffer(bufferBytes)

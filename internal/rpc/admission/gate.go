@@ -155,10 +155,7 @@ func (g *Gate) checkRequest(request *http.Request) error {
 // IsShedding reports whether a unary procedure recently refused a principal within its guaranteed share. A principal that floods
 // the daemon is outside its share.
 func (g *Gate) IsShedding(procedure string) bool {
-	memory := g.classes[findLimits(procedure, false)].memory
-	_, publicTime := memory.public.getUsage()
-	_, reservedTime := memory.reserved.getUsage()
-	return min(time.Since(publicTime), time.Since(reservedTime)) < shedDuration
+	return g.classes[findLimits(procedure, false)].memory.isShedding()
 }
 
 // ProbeWorkers waits for a worker of a unary procedure as a new host would, and fails if ctx ends first.

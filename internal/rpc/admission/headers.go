@@ -69,14 +69,25 @@ func (c *headerConnection) Read(buffer []byte) (int, error) {
 		return count, err
 	}
 	tail := buffer[max(0, count-readAheadBytes):count]
-	parsedBytes := len(tail) + headerFieldBytes*bytes.Count(tail, []byte{'\n'})
 	if len(buffer) > 1 { // During a handler, net/http reads one byte to detect a close.
-		c.lastReadBytes = parsedBytes
+		c.lastReadBytes = measureHeaderText(tail)
 	}
-	if c.isReadingHeaders && !c.chargeHeaders(parsedBytes) {
+	if c.isReadingHeaders && !c.chargeHeaders(measureHeaderText(trimBody(tail))) {
 		return 0, net.ErrClosed
 	}
 	return count, err
+}
+
+// measureHeaderText returns the memory of text once it is parsed as headers.
+func measureHeaderText(text []byte) int {
+	return len(text) + headerFieldBytes*bytes.Count(text, []byte{'\n'})
+}
+
+// trimBody returns text up to the empty line that ends a request's headers, if it has one. Otherwise a refutation with many line
+// feeds in its body would need header memory. net/http skips empty lines before a request.
+func trimBody(text []byte) []byte {
+	headers, _, _ := bytes.Cut(bytes.TrimLeft(text, "\r\n"), []byte("\r\n\r\n"))
+	return headers
 }
 
 // chargeHeaders adds byteCount to headerBytes, or else resets the connection. It requires c.mutex.
@@ -102,7 +113,6 @@ func (c *headerConnection) setState(state http.ConnState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isReadingHeaders = state == http.StateNew || state == http.StateIdle
-	c.carrier.setWaiting(c.isReadingHeaders)
 	if state == http.StateActive {
 		return
 	}

@@ -17,6 +17,21 @@ type listener struct {
 	connections, headerMemory resource
 }
 
+// tlsListener serves TLS on the connections of bounded.
+type tlsListener struct {
+	net.Listener
+	bounded *listener
+}
+
+// IsListenerShedding reports whether admitted, which must come from NewListener, recently refused a connection or an HTTP/2
+// stream of a principal within its guaranteed share.
+func IsListenerShedding(admitted net.Listener) bool {
+	if encrypted, ok := admitted.(tlsListener); ok {
+		admitted = encrypted.bounded
+	}
+	return admitted.(*listener).connections.isShedding()
+}
+
 // NewListener bounds the connections of socket and, unless config is nil, serves TLS with a bounded rate of handshakes.
 func NewListener(socket net.Listener, config *tls.Config) net.Listener {
 	bounded := &listener{Listener: socket, connections: newResource(maxConnections), headerMemory: newResource(headerCapacityBytes)}
@@ -24,7 +39,7 @@ func NewListener(socket net.Listener, config *tls.Config) net.Listener {
 		return bounded
 	}
 	config.GetConfigForClient = limitHandshakes(newPacer(handshakesPerProcessor*runtime.GOMAXPROCS(0), shareCount))
-	return tls.NewListener(bounded, config)
+	return tlsListener{tls.NewListener(bounded, config), bounded}
 }
 
 // Accept implements net.Listener.
@@ -54,6 +69,8 @@ type connection struct {
 	mutex    sync.Mutex
 	slot     *lease
 	isClosed bool
+	// handlerCount is the number of requests in a handler.
+	handlerCount int
 }
 
 // sendReset tells a refusal from an orderly close. Its calls fail only if the connection is closed already.
@@ -95,7 +112,15 @@ func (c *connection) assignTo(account principal) {
 	slot.close()
 }
 
-// setWaiting reports whether the connection waits for a request, or for the body of one on HTTP/1.1.
+// addHandlers adds delta to handlerCount. A connection without a handler waits for its client, whatever net/http does with it.
+func (c *connection) addHandlers(delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handlerCount += delta
+	c.slot.setWaiting(c.handlerCount == 0)
+}
+
+// setWaiting reports whether the handler of an HTTP/1.1 connection waits for the body of its request.
 func (c *connection) setWaiting(isWaiting bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -128,7 +153,9 @@ func setAwaitingBody(ctx context.Context, abortRead func()) {
 // ConfigureServer connects the requests of server to admitted, which must come from NewListener, and returns the listener
 // to serve. server must accept unencrypted HTTP/2, as which it sees HTTP/2 over TLS too.
 func ConfigureServer(server *http.Server, admitted net.Listener) net.Listener {
-	server.Handler = limitStreams(server.Handler)
+	server.Handler, server.DisableGeneralOptionsHandler = limitStreams(server.Handler), true
+	// These timeouts bound the requests that net/http refuses without a handler. limitStreams clears them for all others.
+	server.ReadTimeout, server.WriteTimeout = server.ReadHeaderTimeout+stallTimeout, stallTimeout
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, socket.(*headerConnection).carrier)
 	}
@@ -137,18 +164,29 @@ func ConfigureServer(server *http.Server, admitted net.Listener) net.Listener {
 }
 
 // limitStreams counts each HTTP/2 stream as a connection. No class covers a stream whose refusal, or the buffered end of
-// whose response, is blocked by flow control. It also sets the timeout for what net/http writes after the handler has returned.
+// whose response, is blocked by flow control. It also sets the timeouts for what net/http reads and writes after the handler has returned.
 func limitStreams(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ProtoMajor != 2 {
-			next.ServeHTTP(writer, request)
-			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(stallTimeout)) // It fails if the client has gone.
-			return
+		if request.Method == "PRI" { // net/http passes on an HTTP/2 preface within an HTTP/1.1 connection, with ProtoMajor 2.
+			panic(http.ErrAbortHandler)
 		}
 		carrier := request.Context().Value(connectionKey{}).(*connection)
+		carrier.addHandlers(1)
+		defer carrier.addHandlers(-1)
+		controller := http.NewResponseController(writer) // Its calls fail only if the client has gone or stalled.
+		_ = controller.SetReadDeadline(time.Time{})
+		_ = controller.SetWriteDeadline(time.Time{})
+		if request.ProtoMajor != 2 {
+			next.ServeHTTP(writer, request)
+			if request.ContentLength != 0 { // net/http reads the rest of a small body.
+				_ = controller.SetReadDeadline(time.Now().Add(stallTimeout))
+			}
+			_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout))
+			return
+		}
 		slot := carrier.connections.openLease(carrier.getPrincipal())
 		defer slot.close()
-		if !slot.acquireAmount(1) {
+		if !slot.acquireStream() {
 			panic(http.ErrAbortHandler) // Unlike a response, a reset is not subject to flow control.
 		}
 		if excessBytes := measureHeaders(request.Header) - freeHeaderBytes; excessBytes > 0 {
@@ -159,9 +197,9 @@ func limitStreams(next http.Handler) http.Handler {
 			}
 		}
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), streamSlotKey{}, slot)))
-		// These calls fail only if the client has gone or stalled. net/http would buffer an open body during the flush.
-		controller := http.NewResponseController(writer)
-		_ = request.Body.Close()
+		// The abort runs under the pool's mutex, and the reset of one stream would wait for the connection's goroutine.
+		slot.startFinalWait(carrier.sendReset)
+		_ = request.Body.Close() // net/http would buffer an open body during the flush.
 		_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout))
 		_ = controller.Flush()
 	})

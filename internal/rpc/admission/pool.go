@@ -20,6 +20,13 @@ func newResource(capacity int) resource {
 	return resource{public: newPool(capacity), reserved: newPool(capacity / reservedDivisor)}
 }
 
+// isShedding reports whether a principal within its guaranteed share was refused within shedDuration.
+func (r resource) isShedding() bool {
+	_, publicTime := r.public.getUsage()
+	_, reservedTime := r.reserved.getUsage()
+	return min(time.Since(publicTime), time.Since(reservedTime)) < shedDuration
+}
+
 // openLease returns an empty lease, which the caller must close.
 func (r resource) openLease(owner principal) *lease {
 	p := r.public
@@ -123,6 +130,17 @@ func (l *lease) acquireAmount(amount int) bool {
 		eighths++
 	}
 	return l.addWithinLimit(amount, eighths, isWithinShare)
+}
+
+// acquireStream is acquireAmount for an HTTP/2 stream. A principal within its guaranteed share may use a further eighth, so a pool
+// that admits its connection also admits its request. The probe of the challenge clock opens only a connection.
+func (l *lease) acquireStream() bool {
+	if l.exceedsShare() {
+		return l.acquireAmount(1)
+	}
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	return l.addWithinLimit(1, 9, true)
 }
 
 // extendAmount is acquireAmount for a lease that was admitted, whose work would be wasted by a refusal.
@@ -255,6 +273,16 @@ func (l *lease) setWaiting(isWaiting bool) {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
 	l.setWaitingLocked(isWaiting)
+}
+
+// startFinalWait is setWaiting for an irrevocable lease. Only a stall of contendedStallTimeout leads to a call of abort.
+func (l *lease) startFinalWait(abort func()) {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	if !l.isRevoked {
+		l.abort = abort
+		l.setWaitingLocked(true)
+	}
 }
 
 func (l *lease) setWaitingLocked(isWaiting bool) {

@@ -37,7 +37,7 @@ const (
 	// A message of up to trivialBytes is decoded or encoded without a worker.
 	trivialBytes = kib
 
-	// maxConnections counts connections and HTTP/2 streams together.
+	// maxConnections counts connections and HTTP/2 streams together. Streams may exceed it: see acquireStream.
 	maxConnections = 1 << 14
 	// maxCacheEntries bounds the verified credentials, and the buckets of a Quota. An evicted bucket starts full again.
 	maxCacheEntries = 1 << 14
