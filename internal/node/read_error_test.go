@@ -42,9 +42,12 @@ func TestUnreadableStateIsReplacedOnlyWhileAMajorityIsIntact(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.False(t, c.isServing(0), "the states were discarded, and rebuilt from the log")
 
-		for index := 2; index < len(c.urls); index++ {
-			c.failsStateReads[index].Store(false)
-		}
+		c.failsStateReads[3].Store(false)
+		c.failsStateReads[4].Store(false)
+		time.Sleep(20 * time.Second)
+		require.False(t, c.isServing(3), "the states were discarded beside an intact minority")
+
+		c.failsStateReads[2].Store(false)
 		time.Sleep(20 * time.Second)
 		for index := range c.urls {
 			require.True(t, c.isServing(index), "replica %d", index+1)

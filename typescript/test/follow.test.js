@@ -120,7 +120,7 @@ test("an aborted follower closes its stream, also after a garbage collection", {
   await Promise.all(closedStreams);
 });
 
-/** Follows 4 streams whose first responses are delayed as if 10,000 wallets needed uploadMs on a link that all share. The first quickCount streams answer at once, and end. */
+/** Follows 5 streams whose first responses are delayed as if 10,000 wallets needed uploadMs on a link that all share. The first quickCount streams answer at once, and end. */
 async function followOverUplink(uploadMs, retryTimeoutMs, quickCount = 0) {
   const stepMs = 20;
   let uploadCount = 0;
@@ -144,7 +144,7 @@ async function followOverUplink(uploadMs, retryTimeoutMs, quickCount = 0) {
     return new Response(new ReadableStream({ pull }), { headers: { "Content-Type": "application/connect+proto" } });
   };
   const client = new Client({ replicaUrls: ["http://a.invalid"], attemptTimeoutMs: 200, retryTimeoutMs, fetch });
-  const book = Array.from({ length: 31_000 }, (_, index) => `0x${index.toString(16).padStart(40, "0")}`);
+  const book = Array.from({ length: 41_000 }, (_, index) => `0x${index.toString(16).padStart(40, "0")}`);
   const following = new AbortController();
   const options = { signal: following.signal, onChange() {}, onCurrent: () => following.abort() };
   await client.followVerdicts(book, { nowTimestamp: 0n }, options);
@@ -156,4 +156,4 @@ test("queued streams fail if none gets a response", () =>
   assert.rejects(followOverUplink(Infinity, 1000), { reason: Reason.UNAVAILABLE }));
 
 test("a follower fails if the queue leaves its verdicts outdated", () =>
-  assert.rejects(followOverUplink(1000, 2000, 4), { reason: Reason.UNAVAILABLE }));
+  assert.rejects(followOverUplink(1000, 2000, 5), { reason: Reason.UNAVAILABLE }));
