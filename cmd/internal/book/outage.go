@@ -21,8 +21,7 @@ const (
 
 // IsInOutage reports whether an earlier run wrote the start of an outage, but not its end.
 func (f Follower) IsInOutage() bool {
-	_, err := os.Stat(f.CursorPath + outageSuffix)
-	return f.CursorPath != "" && err == nil
+	return f.CursorPath != "" && filesystem.MayExist(f.CursorPath+outageSuffix)
 }
 
 // recoverOutage writes the start of an outage if an earlier run failed in writeOutage, which leaves the output's last report

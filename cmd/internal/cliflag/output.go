@@ -15,7 +15,11 @@ func BindForce(command *cobra.Command) {
 // CheckOutputPath returns an error if writing to path would destroy a file's content, unless --force is set.
 func CheckOutputPath(command *cobra.Command, path string) error {
 	isForced, _ := command.Flags().GetBool("force")
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !isForced {
+	info, err := os.Stat(path)
+	if err != nil && !os.IsNotExist(err) && !isForced {
+		return err
+	}
+	if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !isForced {
 		return fmt.Errorf("%s already exists: name another file, or add --force to replace it", path)
 	}
 	return nil

@@ -153,3 +153,9 @@ func LockDirectory(directory, lockName string) (*flock.Flock, error) {
 	}
 	return lock, nil
 }
+
+// MayExist reports whether path exists, or cannot be looked up. A failing disk must not make a caller replace or ignore a file.
+func MayExist(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+}

@@ -16,7 +16,7 @@ func buildGenesisFiles(layout Layout, edit func(*genesis.Genesis)) (files []file
 	if err != nil {
 		return nil, err
 	}
-	if isPresent(layout.joinPath(replicaFile)) {
+	if filesystem.MayExist(layout.joinPath(replicaFile)) {
 		return nil, fmt.Errorf("%s is one replica's directory; expected the cluster directory that bcr init wrote", layout)
 	}
 	nodePaths := layout.listNodePaths(genesisFile)

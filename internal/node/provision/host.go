@@ -91,7 +91,7 @@ func (l Layout) GetHostPaths(id int) HostPaths {
 		ReplicaDirectory: l.ReplicaDirectory(uint64(id)), AttestorDirectory: join("attestor-%d"), SourceDirectory: join("source-%d"),
 		IndexDirectory: join("index-%d"), WatcherDirectory: join("watcher-%d"),
 	}
-	if isPresent(l.RPCURLPath(id)) {
+	if filesystem.MayExist(l.RPCURLPath(id)) {
 		paths.RPCURL = l.RPCURLPath(id)
 	}
 	return paths
@@ -142,7 +142,7 @@ func ensureAttestorKey(path string) (ed25519.PublicKey, error) {
 // CopySourceDefinition gives the source directory destination the descriptor of origin, and its simulated chain if it has one.
 func CopySourceDefinition(origin, destination string) error {
 	names := []string{source.DescriptorFile}
-	if isPresent(filepath.Join(origin, simulated.DefinitionFile)) {
+	if filesystem.MayExist(filepath.Join(origin, simulated.DefinitionFile)) {
 		names = append(names, simulated.DefinitionFile)
 	}
 	for _, name := range names {
@@ -161,9 +161,4 @@ func copyFile(origin, destination string) error {
 		return err
 	}
 	return filesystem.ReplaceFile(destination, content, info.Mode())
-}
-
-func isPresent(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
 }

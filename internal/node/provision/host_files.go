@@ -124,7 +124,7 @@ func (l Layout) listHostPaths(installedPath string) []string {
 }
 
 // HasHostFiles reports whether l has files of WriteHostFiles, which a change of keys or genesis outdates.
-func (l Layout) HasHostFiles() bool { return l.HasHosts() && isPresent(l.HostsDirectory()) }
+func (l Layout) HasHostFiles() bool { return l.HasHosts() && filesystem.MayExist(l.HostsDirectory()) }
 
 // PrometheusConfigPath returns the path of the scrape configuration that WriteHostFiles writes.
 func (l Layout) PrometheusConfigPath() string { return l.joinPath("prometheus.yml") }
@@ -169,7 +169,7 @@ func loadHosts(layout Layout) ([]*InstalledHost, error) {
 			return nil, err
 		}
 		urlPath, definitionPath := layout.RPCURLPath(int(settings.ID)), filepath.Join(layout.SourceDirectory(), simulated.DefinitionFile)
-		if isPresent(urlPath) == isPresent(definitionPath) {
+		if filesystem.MayExist(urlPath) == filesystem.MayExist(definitionPath) {
 			return nil, fmt.Errorf("replica %d needs exactly one of %s, with its host's JSON-RPC URL, and %s", settings.ID, urlPath, definitionPath)
 		}
 		replicas = append(replicas, settings.Replica)

@@ -43,7 +43,7 @@ func deleteRemovedReplicaKeys(layout Layout, hosts []*InstalledHost) error {
 // copy unless the file at originPath is one.
 func (h *InstalledHost) withdrawKey(installedPath, originPath string) error {
 	path := filepath.Join(h.Directory, installedPath)
-	if !isPresent(path) {
+	if !filesystem.MayExist(path) {
 		return nil
 	}
 	content, contentErr := os.ReadFile(path)

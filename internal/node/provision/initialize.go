@@ -102,7 +102,7 @@ func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 
 // createDirectory fails if l holds a registry.
 func (l Layout) createDirectory() error {
-	if isPresent(l.GenesisPath()) {
+	if filesystem.MayExist(l.GenesisPath()) {
 		return fmt.Errorf("%s already holds a registry: %w", l, fs.ErrExist)
 	}
 	return os.MkdirAll(string(l), directoryMode)
@@ -163,7 +163,7 @@ func issueKeyPair(layout Layout, pathPrefix string, issue func(*pki.Authority) (
 		return err
 	}
 	for _, path := range []string{pathPrefix + keyExtension, pathPrefix + certificateExtension} {
-		if _, err := os.Stat(path); err == nil {
+		if filesystem.MayExist(path) {
 			return fmt.Errorf("%s: %w", path, fs.ErrExist)
 		}
 	}

@@ -125,7 +125,7 @@ func replaceFiles(files []filesystem.File) (paths []string, _ error) {
 func FindLayouts(filePaths ...string) (layouts []Layout) {
 	for _, path := range filePaths {
 		layout := Layout(filepath.Dir(path))
-		if path != "" && isPresent(layout.GenesisPath()) && len(layout.listPaths("replica-*/"+replicaFile)) > 0 && !slices.Contains(layouts, layout) {
+		if path != "" && filesystem.MayExist(layout.GenesisPath()) && len(layout.listPaths("replica-*/"+replicaFile)) > 0 && !slices.Contains(layouts, layout) {
 			layouts = append(layouts, layout)
 		}
 	}

@@ -51,12 +51,13 @@ func (m Markers) listValues(kind string) (values []string, _ error) {
 // prepareFiles creates the directory of m, and returns the files of those values that have no marker yet.
 func (m Markers) prepareFiles(kind string, values ...string) (files []filesystem.File, _ error) {
 	for _, value := range values {
-		if path := string(m) + kind + value; !isPresent(path) {
+		path := string(m) + kind + value
+		if _, err := os.Stat(path); err != nil {
 			files = append(files, filesystem.File{Path: path, Mode: publicFileMode})
 		}
 	}
 	directory := filepath.Dir(string(m))
-	if len(files) == 0 || isPresent(directory) {
+	if len(files) == 0 || filesystem.MayExist(directory) {
 		return files, nil
 	}
 	return files, cmp.Or(os.MkdirAll(directory, directoryMode), filesystem.SyncDirectory(os.Open, filepath.Dir(directory)))

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -31,9 +31,7 @@ type Chain struct {
 
 // HasChain reports whether OpenChain has been used on dataDirectory.
 func HasChain(dataDirectory string) bool {
-	_, blocksErr := os.Stat(filepath.Join(dataDirectory, blocksDirectory))
-	_, originErr := os.Stat(filepath.Join(dataDirectory, originFile))
-	return blocksErr == nil || originErr == nil
+	return filesystem.MayExist(filepath.Join(dataDirectory, blocksDirectory)) || filesystem.MayExist(filepath.Join(dataDirectory, originFile))
 }
 
 // OpenChain opens, creates or migrates the chain of a source data directory. With a nil endpoint, the chain grows only
