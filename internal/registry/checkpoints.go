@@ -1,6 +1,9 @@
 package registry
 
 import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -135,4 +138,20 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 		return nil, err
 	}
 	return response, nil
+}
+
+// FindCheckpointThrough is GetCheckpoint for the latest checkpoint with at most attestorEpoch and height.
+func (v *View) FindCheckpointThrough(attestorEpoch, height uint64) (*bcrv1.GetCheckpointResponse, error) {
+	iterator, err := v.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeUpperBound()})
+	if err != nil {
+		return nil, v.database.recordFailure(err)
+	}
+	defer iterator.Close()
+	for iterator.SeekLT(append(checkpointTable.makeKey(attestorEpoch, height), 0)) {
+		attestorEpoch = readNumber(iterator.Key()[1:], 0)
+		if foundHeight := readNumber(iterator.Key()[1:], 1); foundHeight <= height {
+			return v.GetCheckpoint(attestorEpoch, foundHeight)
+		}
+	}
+	return nil, cmp.Or(v.database.recordFailure(iterator.Error()), error(apierror.New(apierror.NotFound, "no checkpoint through height %d is committed", height)))
 }

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -154,4 +155,18 @@ func TestClaimThatAwaitsVoidingIsNeitherRefutedNorFinalized(t *testing.T) {
 		require.NotEqual(t, statusFinal, decision.GetSettlement().GetStatus())
 	}
 	requireRefusal(t, apierror.InvalidProof, state.SubmitEvidence(last, firstEvent))
+}
+
+func TestLatestCheckpointThroughAHeightIsFoundAcrossEpochs(t *testing.T) {
+	state := newRegistryWithRules(t, 4) // It has checkpoints at heights 9, 11 and 20.
+	state.MustApply(encodeRotation(state, len(state.Chain.Keys)))
+	state.Chain.Attestors.Epoch++
+	state.AddBlocks(5)
+	for height, expected := range map[uint64]uint64{9: 9, 10: 9, 19: 11, 24: 20, 25: 25, math.MaxUint64: 25} {
+		found, err := state.View().FindCheckpointThrough(2, height)
+		require.NoError(t, err)
+		require.Equal(t, expected, found.GetCheckpoint().GetCheckpoint().GetHeight(), "through height %d", height)
+	}
+	_, err := state.View().FindCheckpointThrough(2, 8)
+	require.Equal(t, apierror.NotFound, apierror.ReasonOf(err))
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -37,8 +38,27 @@ func reportConflict(ctx context.Context, origin *source.Source, registry Registr
 	if err := cmp.Or(err, origin.Headers.Source().CheckID(committed.SourceID)); err != nil {
 		return err
 	}
+	// The attestors cannot sign the committed height while the true chain is shorter than a false one.
+	if own := origin.GetCheckpoint(); own != nil && own.Height < committed.Height {
+		earlier, err := registry.GetCheckpoint(ctx, &bcrv1.GetCheckpointRequest{AttestorEpoch: committed.AttestorEpoch, Height: own.Height, AllowsEarlier: true})
+		if err != nil && apierror.ReasonOf(err) != apierror.NotFound {
+			return err
+		}
+		if checkpoint, err := ledger.CheckpointFromProto(earlier.GetCheckpoint().GetCheckpoint()); err == nil && !earlier.GetRevoked() {
+			if isReported, err := submitConflict(ctx, origin, registry, checkpoint); isReported {
+				return err
+			}
+		}
+	}
+	_, err = submitConflict(ctx, origin, registry, committed)
+	return err
+}
+
+// submitConflict submits the attestors' checkpoint at the height of committed if it differs, and reports whether it does.
+func submitConflict(ctx context.Context, origin *source.Source, registry Registry, committed ledger.Checkpoint) (isConflict bool, err error) {
 	if conflicting := origin.FindConflict(ctx, committed); conflicting != nil {
 		_, err = registry.SubmitCheckpoint(ctx, &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto()})
+		return true, err
 	}
-	return err
+	return false, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func TestSourceOfTheCommittedChainReportsAThresholdOfAttestorsOnAnotherChain(t *testing.T) {
@@ -52,5 +53,30 @@ func TestSourceOfTheCommittedChainReportsAThresholdOfAttestorsOnAnotherChain(t *
 			require.Equal(t, origin.GetCheckpoint().Height, submitted.Height)
 			require.NotEqual(t, origin.GetCheckpoint().HeadersRoot, submitted.HeadersRoot)
 		})
+	}
+}
+
+func TestSourceReportsAConflictBelowTheCommittedHeight(t *testing.T) {
+	for _, isForked := range []bool{false, true} {
+		committedChain, shorter := sourcetest.NewChain(10), sourcetest.NewChain(6)
+		if isForked {
+			committedChain = newLongFork()
+		}
+		registry, directory := commitChain(t, committedChain)
+		origin := sourcetest.Build(t, directory, shorter)
+		committed := committedChain.SignCheckpoint(4)
+		committed.SourceID, committed.AttestorEpoch = origin.Headers.Source().ID, origin.GetAttestors().Epoch
+		if !isForked {
+			own, err := origin.Attest(t.Context(), 4)
+			require.NoError(t, err)
+			committed = own
+		}
+		registry.earlier = &bcrv1.GetCheckpointResponse{Checkpoint: committed.ToProto()}
+		require.NoError(t, reportConflict(t.Context(), origin, registry))
+		if !isForked {
+			require.Empty(t, registry.submissions)
+			continue
+		}
+		require.EqualValues(t, 4, registry.requireSubmission(t).Height)
 	}
 }

@@ -1641,6 +1641,8 @@ type GetCheckpointRequest struct {
 	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	AttestorEpoch uint64                 `protobuf:"varint,2,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
 	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// If set, the response has the latest committed checkpoint with at most that epoch and that height.
+	AllowsEarlier bool `protobuf:"varint,4,opt,name=allows_earlier,json=allowsEarlier,proto3" json:"allows_earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,6 +1696,13 @@ func (x *GetCheckpointRequest) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *GetCheckpointRequest) GetAllowsEarlier() bool {
+	if x != nil {
+		return x.AllowsEarlier
+	}
+	return false
 }
 
 type GetCheckpointResponse struct {
@@ -4742,11 +4751,12 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0eregistry_epoch\x18\x04 \x01(\x04R\rregistryEpoch\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12%\n" +
 	"\x0eunfreeze_epoch\x18\x06 \x01(\x04R\runfreezeEpoch\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x8c\x01\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\"\xb3\x01\n" +
 	"\x14GetCheckpointRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eattestor_epoch\x18\x02 \x01(\x04R\rattestorEpoch\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"\xbe\x01\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
+	"\x0eallows_earlier\x18\x04 \x01(\bR\rallowsEarlier\"\xbe\x01\n" +
 	"\x15GetCheckpointResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x128\n" +
 	"\n" +
