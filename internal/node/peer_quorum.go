@@ -13,21 +13,9 @@ import (
 
 const peerStatusTimeout = 2 * time.Second
 
-type statusPredicate func(*bcrv1.GetReplicaStatusResponse) bool
-
-// isStateReplaceable needs no quorum, because the log stays a witness while the state is replaced.
-func (n *node) isStateReplaceable() bool {
-	return n.hasMajority((*bcrv1.GetReplicaStatusResponse).GetDataIntact)
-}
-
-// isLogReplaceable counts only ready replicas. Before its recovery, a log may be an old copy or lack its last record.
-func (n *node) isLogReplaceable() bool {
-	return n.hasMajority((*bcrv1.GetReplicaStatusResponse).GetReady)
-}
-
-// hasMajority reports whether the other replicas that meet predicate are a majority of the voters. The caller does not meet it
-// meanwhile, so the replicas that discard their data on this answer are a minority.
-func (n *node) hasMajority(predicate statusPredicate) bool {
+// isMajorityReady reports whether the other replicas that are ready are a majority of the voters. The disk of one that has not
+// recovered may be an old copy. The caller is not ready meanwhile, so the replicas that discard their data on this answer are a minority.
+func (n *node) isMajorityReady() bool {
 	var urls []string
 	for _, initial := range n.identity.Genesis.Replicas {
 		urls = append(urls, initial.ClientURL)
@@ -38,7 +26,7 @@ func (n *node) hasMajority(predicate statusPredicate) bool {
 		}
 	}
 	var newest *bcrv1.GetReplicaStatusResponse
-	for _, status := range n.fetchStatuses(urls, predicate) {
+	for _, status := range n.fetchReadyStatuses(urls) {
 		if status.GetCommitIndex() >= newest.GetCommitIndex() {
 			newest = status
 		}
@@ -47,11 +35,11 @@ func (n *node) hasMajority(predicate statusPredicate) bool {
 	for _, voter := range newest.GetVoters() {
 		urls = append(urls, voter.GetClientUrl())
 	}
-	return 2*len(n.fetchStatuses(urls, predicate)) > len(urls)
+	return 2*len(n.fetchReadyStatuses(urls)) > len(urls)
 }
 
-// fetchStatuses returns, by id, the status of each other replica at urls that meets predicate.
-func (n *node) fetchStatuses(urls []string, predicate statusPredicate) map[uint64]*bcrv1.GetReplicaStatusResponse {
+// fetchReadyStatuses returns, by id, the status of each other replica at urls that is ready.
+func (n *node) fetchReadyStatuses(urls []string) map[uint64]*bcrv1.GetReplicaStatusResponse {
 	ctx, cancel := context.WithTimeout(context.Background(), peerStatusTimeout)
 	defer cancel()
 	urls = slices.Compact(slices.Sorted(slices.Values(urls)))
@@ -71,11 +59,11 @@ func (n *node) fetchStatuses(urls []string, predicate statusPredicate) map[uint6
 		})
 	}
 	_ = calls.Wait() // A replica without an answer does not count.
-	matching := map[uint64]*bcrv1.GetReplicaStatusResponse{}
+	ready := map[uint64]*bcrv1.GetReplicaStatusResponse{}
 	for _, status := range statuses {
-		if predicate(status) && status.GetReplicaId() != n.identity.ID {
-			matching[status.GetReplicaId()] = status
+		if status.GetReady() && status.GetReplicaId() != n.identity.ID {
+			ready[status.GetReplicaId()] = status
 		}
 	}
-	return matching
+	return ready
 }

@@ -32,7 +32,7 @@ func (c *memoryCluster) isServing(index int) bool {
 	return err == nil
 }
 
-func TestUnreadableStateIsReplacedOnlyWhileAMajorityIsIntact(t *testing.T) {
+func TestUnreadableStateIsReplacedOnlyWhileAMajorityHasRecovered(t *testing.T) {
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
 		runConcurrently(len(c.urls), func(index int) { c.stopReplica[index]() })
 		for index := range c.urls {
@@ -42,12 +42,13 @@ func TestUnreadableStateIsReplacedOnlyWhileAMajorityIsIntact(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.False(t, c.isServing(0), "the states were discarded, and rebuilt from the log")
 
-		c.failsStateReads[3].Store(false)
-		c.failsStateReads[4].Store(false)
+		for index := 2; index < len(c.urls); index++ {
+			c.failsStateReads[index].Store(false)
+		}
 		time.Sleep(20 * time.Second)
-		require.False(t, c.isServing(3), "the states were discarded beside an intact minority")
+		require.False(t, c.isServing(3), "the states were discarded beside three that may be old copies")
 
-		c.failsStateReads[2].Store(false)
+		c.failsStateReads[1].Store(false)
 		time.Sleep(20 * time.Second)
 		for index := range c.urls {
 			require.True(t, c.isServing(index), "replica %d", index+1)

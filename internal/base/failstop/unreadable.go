@@ -29,5 +29,5 @@ func IsUnreadable(fileSystem vfs.FS, cause error) bool {
 
 // DescribeIrreplaceable returns the error for an unreadable file of directory that is kept, because it may become readable again.
 func DescribeIrreplaceable(directory string, cause error) error {
-	return fmt.Errorf("%w; %s is replaced only once a majority of the voters can supply a copy; start them, or repair the disk", cause, directory)
+	return fmt.Errorf("%w; %s is replaced only once a majority of the voters is ready", cause, directory)
 }

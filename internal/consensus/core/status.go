@@ -39,8 +39,6 @@ type Status struct {
 	Recovered bool
 	// CopyingLog reports that committed entries or a snapshot wait for the replica's link, or may do so.
 	CopyingLog bool
-	// DataIntact reports that another replica could recover from this one's log and state.
-	DataIntact bool
 	// Refusal is the *apierror.Error that a request would get, or nil if the replica is ready.
 	Refusal error
 }
@@ -59,7 +57,6 @@ func (c *Core) GetStatus() Status {
 		LogBytes:     c.log.GetSizeAfter(0),
 		Recovered:    c.startup.isRecovered,
 		CopyingLog:   c.node == nil || c.election.isBehindLeader,
-		DataIntact:   c.log.Complete && c.state.isUsable && c.state.err == nil,
 		Refusal:      c.getRefusal(),
 	}
 }

@@ -4123,8 +4123,6 @@ type GetReplicaStatusResponse struct {
 	HeaderCount uint64 `protobuf:"varint,11,opt,name=header_count,json=headerCount,proto3" json:"header_count,omitempty"`
 	// Sealed bodies that this replica has yet to copy.
 	MissingBodyCount uint64 `protobuf:"varint,12,opt,name=missing_body_count,json=missingBodyCount,proto3" json:"missing_body_count,omitempty"`
-	// The replica has opened a whole log and a state that can apply it, and neither has failed since. It may not be ready.
-	DataIntact bool `protobuf:"varint,22,opt,name=data_intact,json=dataIntact,proto3" json:"data_intact,omitempty"`
 	// The replica's release, as `bcr --version` prints it.
 	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The threshold of attestors has confirmed no head to this replica in the last 30 s, so no current verdict is clean.
@@ -4247,13 +4245,6 @@ func (x *GetReplicaStatusResponse) GetMissingBodyCount() uint64 {
 		return x.MissingBodyCount
 	}
 	return 0
-}
-
-func (x *GetReplicaStatusResponse) GetDataIntact() bool {
-	if x != nil {
-		return x.DataIntact
-	}
-	return false
 }
 
 func (x *GetReplicaStatusResponse) GetVersion() string {
@@ -4934,7 +4925,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x03(\v2\x15.bcr.v1.VerdictChangeR\achanges\x12#\n" +
 	"\rpending_count\x18\x04 \x01(\rR\fpendingCount\x124\n" +
 	"\x16clean_verdicts_current\x18\x05 \x01(\bR\x14cleanVerdictsCurrent\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\xba\x04\n" +
+	"\x17GetReplicaStatusRequest\"\x99\x04\n" +
 	"\x18GetReplicaStatusResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
@@ -4949,9 +4940,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\bclock_ms\x18\n" +
 	" \x01(\x04R\aclockMs\x12!\n" +
 	"\fheader_count\x18\v \x01(\x04R\vheaderCount\x12,\n" +
-	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\x12\x1f\n" +
-	"\vdata_intact\x18\x16 \x01(\bR\n" +
-	"dataIntact\x12\x18\n" +
+	"\x12missing_body_count\x18\f \x01(\x04R\x10missingBodyCount\x12\x18\n" +
 	"\aversion\x18\r \x01(\tR\aversion\x12-\n" +
 	"\x12source_unconfirmed\x18\x14 \x01(\bR\x11sourceUnconfirmed\x12(\n" +
 	"\x10disk_nearly_full\x18\x15 \x01(\bR\x0ediskNearlyFull\"n\n" +
