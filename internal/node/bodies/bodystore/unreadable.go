@@ -10,12 +10,19 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
+var errIndexRecovering = errors.New("the body index is being recovered")
+
 // FindCopy is Get for a caller that decides whether a body is lost. It returns ErrNotFound only if the store has no intact
 // copy, and ErrUnreadable if a failed system call leaves that open.
 func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
 	if body, err := s.Get(claimID); err == nil {
 		return body, nil
 	}
+	// The index is incomplete during a replay, which can outlast any request.
+	if !s.recoveryMutex.TryRLock() {
+		return nil, errIndexRecovering
+	}
+	defer s.recoveryMutex.RUnlock()
 	// The list precedes the second lookup, because a replay adds a segment's records before it removes the segment from the list.
 	unreplayed, err := s.index.listReadErrors()
 	if err != nil {

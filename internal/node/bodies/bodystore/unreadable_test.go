@@ -1,9 +1,13 @@
 package bodystore
 
 import (
+	"errors"
 	"io/fs"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -46,6 +50,34 @@ func TestFindCopyReportsNoAbsenceWhileASegmentIsUnindexed(t *testing.T) {
 	require.NoError(t, store.CheckSegments())
 	_, err = store.FindCopy(makeClaimID(0))
 	require.ErrorIs(t, err, ErrNotFound)
+}
+
+func TestFindCopyReportsNoAbsenceDuringAReplay(t *testing.T) {
+	var store *testStore
+	var isReplayExpected atomic.Bool
+	replayErrors := make(chan error, 1)
+	disk := vfs.NewMem()
+	store = openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".bodies") && isReplayExpected.Swap(false) {
+			_, err := store.FindCopy(makeClaimID(0))
+			replayErrors <- err
+		}
+		return nil
+	})))
+	store.putRange(0, 1, 1)
+	isReplayExpected.Store(true)
+	store.index.mutex.Lock() // The writer finds the index closed and empty.
+	err := errors.Join(store.index.database.Close(), disk.RemoveAll(store.index.directory))
+	store.index.database = nil
+	store.index.mutex.Unlock()
+	require.NoError(t, err)
+
+	require.NotErrorIs(t, <-replayErrors, ErrNotFound)
+	require.Eventually(t, func() bool {
+		_, err := store.FindCopy(makeClaimID(1))
+		return errors.Is(err, ErrNotFound)
+	}, 30*time.Second, time.Millisecond)
+	store.requireRange(0, 1)
 }
 
 func TestUnreadableIndexIsRebuilt(t *testing.T) {
