@@ -25,7 +25,7 @@ That last read trusted an equal edit of every running replica's file, and earlie
 
 **Fix.** The read waits for `bcr cluster vouch`, unless the file is older than the data directory and each of its subdirectories, and lists exactly the ids of its
 `signers` (`provision/genesis_age.go`). One such replica suffices, because the others take the membership from it. The modification time is the only record of an edit, so an edit that
-also changes `signers` and is given an earlier time than the data is not detected.
+also changes `signers` and is given an earlier time than the data is not detected. Nor is one of `limits` (`TestKnownIssueGenesisEditedBeforeDataWasCopiedIsTrusted`).
 
 **Tests.** `TestUpgradeWithoutAnySyncedStateDistrustsEquallyEditedFiles` and `TestGenesisIsOriginalOnlyIfItPredatesTheDataAndMatchesItsSigners`.
 

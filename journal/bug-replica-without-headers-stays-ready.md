@@ -15,3 +15,6 @@ affect every replica, and refutations must still be routed. A failing `bodies/` 
 **Cost.** A load balancer sends no verdict reads to such a replica.
 
 **Failed attempts.** None.
+
+**Later find.** The first fix changed only `/readyz`, so `bcr cluster status` still counted such a replica (`status-ignores-unwritable-headers`). The status and the
+health report now make the same check. Only that reproduction shows this, because the suites cannot make a process's header table fail.

@@ -17,5 +17,4 @@ registry has an unfreeze that none of them records. If no file has it and the re
 
 **Failed attempts:** None.
 
-**Still open.** A revocation that no file has while the registry does not answer (`TestKnownIssueRotationWithoutRegistryMissesRevocation`, with a
-removed signer). It has no reproduction script. A refusal was not attempted, because a stopped registry may need the rotated files to start.
+[The later fix](bug-rotate-drops-signer-changes.md) covers a revocation that no file has while the registry does not answer.

@@ -19,7 +19,7 @@ process runs, it needs no witnesses afterwards, because its log was already reco
 them, a snapshot supplies both once every voter has replied and none reports a restore (`TestStatesLostAtAnUpgradeAreCopiedFromTheIntactOnes`). That
 assumes that the remaining states are not all from before a restore.
 
-**Still open.** In a restored registry, entry ids overlap between epochs, so such a log may be from before the restore, and must not be a witness. If most states
-are lost at that start, the replicas keep their logs and wait (`TestKnownIssueRestoredRegistryWaitsIfMostStatesAreLostAtAnUpgrade`).
+**Restored registries.** In a restored registry, entry ids overlap between epochs, so such a log may be from before the restore, and must not be a witness. If most states
+are lost at that start, the replicas keep their logs and [wait for a vouch](bug-restored-registry-waits-after-upgrade.md).
 
 The reproduction of the case at an upgrade is `damaged-states-at-upgrade-discard-logs`.

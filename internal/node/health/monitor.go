@@ -3,6 +3,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -184,10 +185,7 @@ func (m *Monitor) observeCluster(ctx context.Context) *observation {
 }
 
 func (m *Monitor) describeRefusal() string {
-	if refusal := m.config.Replica.GetStatus().Refusal; refusal != nil {
-		return refusal.Error()
-	}
-	if refusal := m.config.CheckDiskSpace(); refusal != nil {
+	if refusal := cmp.Or(m.config.Replica.GetStatus().Refusal, m.config.CheckDiskSpace(), m.config.Headers.CheckWritable()); refusal != nil {
 		return refusal.Error()
 	}
 	return ""
