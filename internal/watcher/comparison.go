@@ -2,7 +2,9 @@ package watcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,13 +85,22 @@ func (c *chainComparison) needsRepeat(height uint64) bool {
 	return c.hasFailed(height) && height <= c.indexed.Height && (c.err == nil || time.Since(c.startTime) >= comparisonRetryInterval)
 }
 
-// isAwaitingSource reports whether c has ended only because no source had, or answered for, the higher checkpoint of its pair.
+// isAwaitingSource reports whether c has ended only because a source lacked the higher checkpoint of its pair, or none answered.
+// An invalid proof does not settle the pair while another source is behind, because its sender may be on a fork.
 func (c *chainComparison) isAwaitingSource() bool {
 	if !c.isDone() || c.err == nil || c.committed == nil {
 		return false
 	}
 	reason := apierror.ReasonOf(c.err)
-	return reason != apierror.CheckpointMismatch && reason != apierror.InvalidProof
+	return reason != apierror.CheckpointMismatch && (reason != apierror.InvalidProof || hasLaggingSource(c.err))
+}
+
+// hasLaggingSource reports whether any of the sources' failures that err joins has the reason RangeNotCovered.
+func hasLaggingSource(err error) bool {
+	var joined interface{ Unwrap() []error }
+	return errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), func(failure error) bool {
+		return apierror.ReasonOf(failure) == apierror.RangeNotCovered
+	})
 }
 
 // waitUntil returns at deadline, or as soon as c is done.

@@ -154,3 +154,24 @@ func TestWatermarkAdvancesWhileTheSourceStaysBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestWatermarkAdvancesWithAForkedSourceBeforeALaggingOne(t *testing.T) {
+	const addedBlockCount, lagBlockCount = 20, 2
+	runWithFixture(t, func(f *fixture) {
+		for range addedBlockCount + lagBlockCount {
+			f.chain.AddBlock()
+		}
+		f.config.Sources[0] = &fakeSource{chain: newEmptyFork(headHeight + addedBlockCount + lagBlockCount)}
+		f.config.Sources = append(f.config.Sources, f.source)
+		f.sealClaim(statusOpen, 1)
+		for offset := range uint64(addedBlockCount) {
+			f.source.headerHeight.Store(headHeight + offset)
+			f.index.checkpoint.Store(new(f.chain.SignCheckpoint(headHeight + offset + lagBlockCount).Checkpoint))
+			if offset == 0 {
+				f.startWatcher()
+			}
+			time.Sleep(2 * time.Second)
+		}
+		require.EqualValues(f, 1, readLocked(f.registry, &f.registry.watermark))
+	})
+}
