@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -104,7 +105,7 @@ func (s *Source) scanBlocks(ctx context.Context, fromHeight, throughHeight uint6
 	}
 	var block ledger.Block
 	for _, header := range headers {
-		if err := cmp.Or(ctx.Err(), readMatchingBlock(s.Chain, header, &block)); err != nil {
+		if err := cmp.Or(ctx.Err(), s.readOrFetchBlock(ctx, header, &block)); err != nil {
 			return err
 		}
 		s.unlisted.ObserveBlock(&block)
@@ -115,11 +116,58 @@ func (s *Source) scanBlocks(ctx context.Context, fromHeight, throughHeight uint6
 	return nil
 }
 
+// blockFetcher is a Chain that can fetch a stored block again.
+type blockFetcher interface {
+	FetchBlock(ctx context.Context, height uint64) (ledger.Block, error)
+}
+
+// readOrFetchBlock is readMatchingBlock, but takes an unreadable block from the endpoint, so that it does not prevent a
+// rebuild of the index. The stored block stays unreadable.
+func (s *Source) readOrFetchBlock(ctx context.Context, header ledger.Header, block *ledger.Block) error {
+	readErr := s.Chain.ReadBlock(header.Height, block)
+	if readErr == nil {
+		return checkBlockHeader(block, header)
+	}
+	fetcher, canFetch := s.Chain.(blockFetcher)
+	if !canFetch {
+		return readErr
+	}
+	fetched, err := fetcher.FetchBlock(ctx, header.Height)
+	if err == nil {
+		err = checkBlockHeader(&fetched, header)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; fetch it again: %w; set --rpc-url to an endpoint that has this block, "+
+			"or delete blocks/, headers/ and index/ and fetch or import all blocks again", readErr, err)
+	}
+	s.logger.Warn("fetched an unreadable stored block again", "height", header.Height, "error", readErr)
+	*block = fetched
+	return nil
+}
+
+// checkStoredBlock returns an error unless the stored block at height is readable and matches its header.
+func (s *Source) checkStoredBlock(height uint64) error {
+	header, err := s.Headers.ReadHeader(height)
+	if err != nil {
+		return err
+	}
+	var block ledger.Block
+	if err := readMatchingBlock(s.Chain, header, &block); err != nil {
+		return err
+	}
+	s.unlisted.ObserveBlock(&block)
+	return nil
+}
+
 // readMatchingBlock reads the block of header, and fails if the two differ.
 func readMatchingBlock(chain Chain, header ledger.Header, block *ledger.Block) error {
 	if err := chain.ReadBlock(header.Height, block); err != nil {
 		return err
 	}
+	return checkBlockHeader(block, header)
+}
+
+func checkBlockHeader(block *ledger.Block, header ledger.Header) error {
 	if block.Header(header.SourceID) != header {
 		return apierror.New(apierror.StorageFailure, "block %d differs from its stored header", header.Height)
 	}

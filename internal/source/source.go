@@ -118,7 +118,7 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 		s.closers = append(s.closers, closer)
 	}
 	if nextHeight > descriptor.Source.FirstHeight {
-		if err := s.scanBlocks(ctx, nextHeight-1, nextHeight-1, func(*ledger.Block) error { return nil }); err != nil {
+		if err := s.checkStoredBlock(nextHeight - 1); err != nil {
 			return fmt.Errorf("compare the chain with the header log of %s: %w", config.DataDirectory, err)
 		}
 	} else if err := os.RemoveAll(filepath.Join(config.DataDirectory, indexDirectory)); err != nil {
@@ -180,6 +180,9 @@ func (s *Source) ConfirmHead(ctx context.Context, challenge ledger.HeadChallenge
 // CheckReady returns an error until the source has an attested checkpoint, and while it makes no progress.
 func (s *Source) CheckReady() error {
 	if s.GetCheckpoint() == nil {
+		if reason := s.GetStallReason(); reason != "" {
+			return apierror.New(apierror.Unavailable, "the source has no attested checkpoint yet: %s", reason)
+		}
 		return apierror.New(apierror.Unavailable, "the source has no attested checkpoint yet")
 	}
 	return s.checkProgress()

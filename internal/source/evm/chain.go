@@ -70,6 +70,18 @@ func (c *Chain) Sync(ctx context.Context) (nextHeight uint64, isBehind bool, err
 	return c.records.NextHeight(), isBehind, err
 }
 
+// FetchBlock returns the endpoint's block at height, which need not be of the stored chain. Calls may overlap.
+func (c *Chain) FetchBlock(ctx context.Context, height uint64) (ledger.Block, error) {
+	if c.endpoint == nil {
+		return ledger.Block{}, errors.New("the source has no endpoint")
+	}
+	blocks, err := c.endpoint.fetchBatch(ctx, height, 1, c.endpoint.fetchInAnyForm)
+	if err != nil {
+		return ledger.Block{}, err
+	}
+	return blocks[0], nil
+}
+
 func (c *Chain) getBlockHash(height uint64) (common.Hash, error) {
 	var block ledger.Block
 	err := c.ReadBlock(height, &block)
