@@ -32,6 +32,7 @@ faults: a crash of the race detector, and a client that waited too long.
 **Cause.** One failure of another kind, such as a slow handshake, made a call ignore all later misconfigurations.
 
 **Fix.** The latest attempt at each URL decides, as in a stream (`TestCallEndsOnceEveryURLIsMisconfiguredAfterATransientFailure`).
+The cost: a call through a sole proxy that answers 502 and then 404 now ends at the 404, as one that begins with a 404 always did.
 
 ## Two simulations that depended on their seed
 

@@ -10,7 +10,8 @@
 - **Reproductions:** `pending-never-becomes-clean`.
 - **Cost:** usually one more search for a `PENDING` wallet without such a series, and 24 bytes for each followed wallet. Speed was not measured.
 - **Gaps:** `GetGaps` with `max_age_ms` ignores an account's late claims (`TestAccountReplacesItsLateClaimOnce`). `bcr claim submit` sends that field
-  (`TestSubmitReplacesItsOwnLateClaimOnce`). So does the TypeScript planner (the test of a late claim in `test/web/package.test.js`, which fails without it).
+  (`TestSubmitReplacesItsOwnLateClaimOnce`). So does the TypeScript planner (the test of a late claim in `test/web/package.test.js`, which fails without it). It also no longer offers a claim
+  on the newest blocks beside a late claim with the same window, which could not have given `CLEAN`.
 - **Failed attempts:** a rule for each claim's own last block was not built, because it excludes the early parts of a history that needs several claims.
   The stream at first reported its cohort's outcome after a search, without the wallet's deadlines. The property test showed that.
 

@@ -18,8 +18,8 @@ func (s *Source) CheckAttested(height uint64) error {
 	return s.Index.CheckNotSuspended(height)
 }
 
-// FindConflict returns a checkpoint of another chain that the threshold of attestors signs at the height of checkpoint, or nil.
-func (s *Source) FindConflict(ctx context.Context, checkpoint ledger.Checkpoint) *ledger.SignedCheckpoint {
+// FindConflict is attestor.Collector.FindConflict with the current attestors.
+func (s *Source) FindConflict(ctx context.Context, checkpoint ledger.Checkpoint) (_ *ledger.SignedCheckpoint, signedHeight uint64) {
 	return s.collector.FindConflict(ctx, s.GetAttestors(), checkpoint)
 }
 
@@ -79,8 +79,11 @@ func (s *Source) discardRejectedIndex(ctx context.Context) error {
 		return nil
 	}
 	indexed, err := s.Headers.BuildCheckpoint(epoch, nextHeight-1)
-	if err != nil || s.FindConflict(ctx, indexed) == nil {
+	if err != nil {
 		return err
+	}
+	if conflicting, _ := s.FindConflict(ctx, indexed); conflicting == nil {
+		return nil
 	}
 	s.checkpoint.Store(nil)
 	return s.Index.DiscardBlocks(fmt.Sprintf("the attestors of epoch %d sign another chain at height %d", epoch, indexed.Height))

@@ -142,6 +142,8 @@ test("a plan replaces, once, an open claim of the account that becomes final too
   const planClaims = (windowMs, bond) => account.planClaims(source, { policy: policyWithoutSeries, windowMs, bond });
   const hourMs = 3_600_000n;
   assert.equal((await account.submitPlan(await planClaims(48n * hourMs, 500n))).length, 1);
+  const getHeadHeight = async () => (await client.registry.getRegistry({})).checkpoint.height;
+  for (const claimedHeight = await getHeadHeight(); (await getHeadHeight()) === claimedHeight;) await sleep(100);
   assert.deepEqual((await planClaims(48n * hourMs, 500n)).claims, []);
   assert.equal((await planClaims(hourMs, 500n)).claims[0]?.scope.fromHeight, 0n);
 

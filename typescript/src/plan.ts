@@ -117,13 +117,15 @@ export async function findGaps(client: Client, account: string, terms: ClaimTerm
   const unbonded = gaps.ranges.filter((range) => !openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter)));
   const overdue = unbonded.filter((range) => !isRecent(range));
   const needsHead =
-    overdue.length === 0 && unbonded.length > 0 && gaps.ranges.length === 1 && (await lacksOnlyHead(client, terms));
+    overdue.length === 0 && unbonded.length > 0 && gaps.ranges.length === 1 && (await lacksOnlyHead(client, terms, unbonded[0]));
   return { ranges: needsHead ? unbonded : overdue, provenPositions: gaps.provenPositions };
 }
 
 /** Reports whether the verdict asks for a claim of the gap at the head, which must be the wallet's only gap. */
-async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms): Promise<boolean> {
-  const { reason } = await client.getVerdict(wallet, policy);
+async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms, head: Range): Promise<boolean> {
+  const { reason, gaps } = await client.getVerdict(wallet, policy);
+  // An open claim that becomes final too late leaves an earlier gap in the verdict alone.
+  if (gaps.some(({ ranges }) => ranges.some(({ fromHeight }) => fromHeight < head.fromHeight))) return false;
   if (reason !== VerdictReason.TAIL_UNCLAIMED) return reason === VerdictReason.HISTORY_UNCLAIMED;
   // While the history is open, a claim of the tail cannot make the wallet CLEAN.
   return (await client.getVerdict(wallet, { ...policy, maxLagMs: 0n, maxLagOff: true })).kind === VerdictKind.CLEAN;

@@ -46,7 +46,7 @@ function createFixture() {
 test("a seal by another device between the reads of a plan adds no claim on the newest blocks", async () => {
   const { account } = createFixture();
   let isSealed = false;
-  account.client.getVerdict = async () => ({ reason: VerdictReason.HISTORY_OPEN });
+  account.client.getVerdict = async () => ({ reason: VerdictReason.HISTORY_OPEN, gaps: [] });
   account.client.registry.getGaps = async ({ policy: { target } }) => {
     const isForHead = target.case === "throughHeight";
     if (isForHead) await yieldToEventLoop();

@@ -2,14 +2,16 @@ package attestor
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
 // FindConflict returns a checkpoint of another chain that the threshold of set signs at the height of checkpoint, or
-// nil. It does not depend on the log, which may be of either chain.
-func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, checkpoint ledger.Checkpoint) *ledger.SignedCheckpoint {
+// nil. It does not depend on the log, which may be of either chain. Without a conflict, signedHeight is the highest height through
+// that of checkpoint which the threshold has reached, or that of checkpoint if too few answer.
+func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, checkpoint ledger.Checkpoint) (_ *ledger.SignedCheckpoint, signedHeight uint64) {
 	ctx, cancel := context.WithTimeout(ctx, signTimeout)
 	defer cancel()
 	checkpoint.AttestorEpoch = set.Epoch
@@ -21,21 +23,27 @@ func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, che
 		}()
 	}
 	attestations := make(map[ledger.Checkpoint][]ledger.Attestation)
+	heightsByKey := make(map[string]uint64)
 	for range c.Signers {
 		result := <-results
 		other := result.signed.Checkpoint
-		if result.err != nil || other.Height != checkpoint.Height || other == checkpoint {
+		if result.err != nil || other.Height > checkpoint.Height {
 			continue
 		}
 		for _, attestation := range result.signed.Attestations {
 			hasSameKey := func(counted ledger.Attestation) bool { return counted.PublicKey.Equal(attestation.PublicKey) }
 			if set.VerifyAttestation(other, attestation) == nil && !slices.ContainsFunc(attestations[other], hasSameKey) {
 				attestations[other] = append(attestations[other], attestation)
+				heightsByKey[string(attestation.PublicKey)] = max(heightsByKey[string(attestation.PublicKey)], other.Height)
 			}
 		}
-		if conflicting := (ledger.SignedCheckpoint{Checkpoint: other, Attestations: attestations[other]}); set.VerifyCheckpoint(checkpoint.SourceID, conflicting) == nil {
-			return &conflicting
+		conflicting := ledger.SignedCheckpoint{Checkpoint: other, Attestations: attestations[other]}
+		if other.Height == checkpoint.Height && other != checkpoint && set.VerifyCheckpoint(checkpoint.SourceID, conflicting) == nil {
+			return &conflicting, other.Height
 		}
 	}
-	return nil
+	if heights := slices.Sorted(maps.Values(heightsByKey)); len(heights) >= set.Threshold {
+		return nil, heights[len(heights)-set.Threshold]
+	}
+	return nil, checkpoint.Height
 }

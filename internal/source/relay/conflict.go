@@ -38,27 +38,29 @@ func reportConflict(ctx context.Context, origin *source.Source, registry Registr
 	if err := cmp.Or(err, origin.Headers.Source().CheckID(committed.SourceID)); err != nil {
 		return err
 	}
+	conflicting, signedHeight := origin.FindConflict(ctx, committed)
 	// The attestors cannot sign the committed height while the true chain is shorter than a false one.
-	if own := origin.GetCheckpoint(); own != nil && own.Height < committed.Height {
-		earlier, err := registry.GetCheckpoint(ctx, &bcrv1.GetCheckpointRequest{AttestorEpoch: committed.AttestorEpoch, Height: own.Height, AllowsEarlier: true})
-		if err != nil && apierror.ReasonOf(err) != apierror.NotFound {
+	if conflicting == nil && signedHeight < committed.Height {
+		if conflicting, err = findEarlierConflict(ctx, origin, registry, committed.AttestorEpoch, signedHeight); err != nil {
 			return err
 		}
-		if checkpoint, err := ledger.CheckpointFromProto(earlier.GetCheckpoint().GetCheckpoint()); err == nil && !earlier.GetRevoked() {
-			if isReported, err := submitConflict(ctx, origin, registry, checkpoint); isReported {
-				return err
-			}
-		}
 	}
-	_, err = submitConflict(ctx, origin, registry, committed)
+	if conflicting != nil {
+		_, err = registry.SubmitCheckpoint(ctx, &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto()})
+	}
 	return err
 }
 
-// submitConflict submits the attestors' checkpoint at the height of committed if it differs, and reports whether it does.
-func submitConflict(ctx context.Context, origin *source.Source, registry Registry, committed ledger.Checkpoint) (isConflict bool, err error) {
-	if conflicting := origin.FindConflict(ctx, committed); conflicting != nil {
-		_, err = registry.SubmitCheckpoint(ctx, &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto()})
-		return true, err
+// findEarlierConflict compares the attestors with the latest committed checkpoint through attestorEpoch and height.
+func findEarlierConflict(ctx context.Context, origin *source.Source, registry Registry, attestorEpoch, height uint64) (*ledger.SignedCheckpoint, error) {
+	earlier, err := registry.GetCheckpoint(ctx, &bcrv1.GetCheckpointRequest{AttestorEpoch: attestorEpoch, Height: height, AllowsEarlier: true})
+	if apierror.ReasonOf(err) == apierror.NotFound || earlier.GetRevoked() {
+		return nil, nil
 	}
-	return false, nil
+	committed, parseErr := ledger.CheckpointFromProto(earlier.GetCheckpoint().GetCheckpoint())
+	if err := cmp.Or(err, parseErr); err != nil {
+		return nil, err
+	}
+	conflicting, _ := origin.FindConflict(ctx, committed)
+	return conflicting, nil
 }

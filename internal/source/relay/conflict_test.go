@@ -80,3 +80,32 @@ func TestSourceReportsAConflictBelowTheCommittedHeight(t *testing.T) {
 		require.EqualValues(t, 4, registry.requireSubmission(t).Height)
 	}
 }
+
+func TestSourceOfTheCommittedChainReportsAttestorsOnAShorterOne(t *testing.T) {
+	chain, shorter, directory, logger := newLongFork(), sourcetest.NewChain(6), t.TempDir(), slog.New(slog.DiscardHandler)
+	descriptor, err := source.Init(directory, source.InitOptions{ExternalKeys: chain.Attestors.PublicKeys})
+	require.NoError(t, err)
+	newSigner := func(signed sourcetest.Chain) attestor.Signer {
+		opened, err := source.OpenAttestor(t.TempDir(), descriptor.Source, chain.Keys, logger)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, opened.Close()) })
+		require.NoError(t, opened.Headers.ExtendLog(t.Context(), signed, signed.Head()+1, func() {}))
+		return opened.Signer()
+	}
+	replaceable := &struct{ attestor.Signer }{newSigner(chain)}
+	origin, err := source.Open(t.Context(), source.Config{
+		DataDirectory: directory, Logger: logger, RemoteSigners: []attestor.Signer{replaceable},
+		OpenChain: func(ledger.Source, uint64) (source.Chain, error) { return chain, nil },
+	})
+	require.NoError(t, err)
+	defer origin.Close()
+	require.NoError(t, origin.Build(t.Context(), sourcetest.IgnoreProgress))
+	registry := newRegistry(origin)
+	committed, err := origin.Attest(t.Context(), 4)
+	require.NoError(t, err)
+	registry.earlier = &bcrv1.GetCheckpointResponse{Checkpoint: committed.ToProto()}
+
+	replaceable.Signer = newSigner(shorter)
+	require.NoError(t, reportConflict(t.Context(), origin, registry))
+	require.EqualValues(t, 4, registry.requireSubmission(t).Height)
+}

@@ -131,6 +131,7 @@ func TestLogOfEarlyRulesRebuildsStateOnlyIfEveryStateIsLost(t *testing.T) {
 		require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
 		for _, waiting := range c.hosts[1:] {
 			require.ErrorContains(t, c.vouchForHost(waiting), "needs a snapshot")
+			require.ErrorContains(t, c.vouchForSubject(waiting, bcrv1.VouchSubject_VOUCH_SUBJECT_GENESIS_FILE), "start every voter")
 		}
 		c.hosts[0].startProcess()
 		c.runFor(5 * time.Second)
