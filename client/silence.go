@@ -86,13 +86,13 @@ func (d *silenceDetector) hasAnsweredLate(index int64) bool {
 // fails a probe. After a failure, it spares a replica that has answered late: that one may be farther away than a near one
 // that answers probes but has no quorum.
 func (f *failover) cancelOnSilence(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
-	replicas, index := f.replicas, f.index
-	if len(replicas.urls) == 1 || f.waitsForTimeout || f.failureCount > 0 && replicas.silence.hasAnsweredLate(index) {
+	replicas, index, isRetry := f.replicas, f.index, f.failureCount > 0
+	if len(replicas.urls) == 1 || f.waitsForTimeout {
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(delay, func() {
-		for replicas.silence.isHeardSince(index, time.Now().Add(-delay)) || !replicas.isSilent(index) {
+		for isRetry && replicas.silence.hasAnsweredLate(index) || replicas.silence.isHeardSince(index, time.Now().Add(-delay)) || !replicas.isSilent(index) {
 			if wait.Sleep(ctx, probeDelay) != nil {
 				return
 			}

@@ -175,3 +175,20 @@ func TestCallReachesADistantMajorityPastANearReplicaWithoutQuorum(t *testing.T) 
 		})
 	}
 }
+
+func TestAttemptOnAReplicaThatAnsweredLateIsMonitoredAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		created, err := New(Config{ReplicaURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, DialContext: new(net.Dialer).DialContext})
+		require.NoError(t, err)
+		silence := &created.replicas.silence
+		silence.httpClient.Transport = silenceTimes{"127.0.0.1:1": time.Now()}
+		silence.silentAt[0].Store(new(time.Now()))
+		silence.recordData(0)
+		ctx, cancel := (&failover{replicas: created.replicas, failureCount: 1}).cancelOnSilence(t.Context(), probeDelay)
+		defer cancel()
+		time.Sleep(lateAnswerLifetime - time.Second)
+		require.NoError(t, ctx.Err())
+		time.Sleep(2*time.Second + dialTimeout) // The probes must end inside the bubble.
+		require.Error(t, ctx.Err())
+	})
+}

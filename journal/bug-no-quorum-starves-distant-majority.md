@@ -8,4 +8,5 @@
 - **Fix:** after a call's first failure, a replica that missed a round of probes in the last 10 s but has answered since gets the whole attempt timeout.
 - **Tests:** `TestCallReachesADistantMajorityPastANearReplicaWithoutQuorum` and its twin in `typescript/test/failover.test.js`. Both fail without the fix.
 - **Cost:** a replica that pauses twice within 10 s can delay a retry by the attempt timeout instead of 0.5 s.
-- **Failed attempt:** sparing it only after a whole round of failures, or after a recent `NO_QUORUM`. A watcher's call ends after 2 s, and it still failed in some runs.
+- **Failed attempts:** sparing it only after a whole round of failures, or after a recent `NO_QUORUM`. A watcher's call ends after 2 s, and it still failed in some runs.
+  Deciding it once for each attempt left a stream unmonitored for good (`reopened-stream-never-probes-replica`, `TestAttemptOnAReplicaThatAnsweredLateIsMonitoredAgain`).

@@ -6,7 +6,7 @@ import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Verdict, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
-import { hasAnsweredLate, probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
+import { probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
 import { UploadQueue } from "./upload-queue.js";
 
 const maxBackoffMs = 200;
@@ -77,9 +77,7 @@ export class FailoverTransport implements Transport {
       const abortAttempt = () => attempt.abort();
       // Hosts that fail together do not fail at the same instant, so the next one is probed sooner.
       const delayMs = silenceMs - (wasSilent || lacksQuorum() ? probeDelayMs : 0);
-      // A server that has answered late may be farther away than a near one that answers probes but has no quorum.
-      const stopMonitoring =
-        isRetry && hasAnsweredLate(server) ? undefined : this.#servers.abortOnSilence(server, attempt, delayMs);
+      const stopMonitoring = this.#servers.abortOnSilence(server, attempt, delayMs, isRetry);
       signal?.addEventListener("abort", abortAttempt);
       server.attemptCount++;
       try {
@@ -88,7 +86,7 @@ export class FailoverTransport implements Transport {
         server.attemptCount--;
         wasSilent = attempt.signal.aborted;
         signal?.removeEventListener("abort", abortAttempt);
-        stopMonitoring?.();
+        stopMonitoring();
         abortAttempt();
       }
       skipSilentServers(server);

@@ -101,11 +101,14 @@ export class ServerSet {
     return this.#servers.filter((server) => now - server.silentAt < failurePenaltyMs && server.heardAt < server.silentAt);
   }
 
-  /** Aborts attempt if server sends nothing for delayMs and then fails a probe. The result stops the monitoring. */
-  abortOnSilence(server: Server, attempt: AbortController, delayMs: number): () => void {
+  /**
+   * Aborts attempt if server sends nothing for delayMs and then fails a probe. The result stops the monitoring. A retry spares a
+   * server that has answered late: that one may be farther away than a near one that answers probes but has no quorum.
+   */
+  abortOnSilence(server: Server, attempt: AbortController, delayMs: number, isRetry: boolean): () => void {
     let isStopped = this.size === 1;
     const checkServer = async () => {
-      if (!isStopped && performance.now() - server.heardAt >= delayMs) {
+      if (!isStopped && !(isRetry && hasAnsweredLate(server)) && performance.now() - server.heardAt >= delayMs) {
         server.probe ??= this.#probeServers(server).finally(() => {
           server.probe = undefined;
         });
@@ -161,7 +164,7 @@ function reportDownload(response: Response, onData: (byteCount: number) => void)
 }
 
 /** Reports whether server missed a round of probes within the last lateAnswerLifetimeMs, and has answered since. */
-export function hasAnsweredLate(server: Server): boolean {
+function hasAnsweredLate(server: Server): boolean {
   return performance.now() - server.silentAt < lateAnswerLifetimeMs && server.heardAt >= server.silentAt;
 }
 
