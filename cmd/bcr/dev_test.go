@@ -132,11 +132,12 @@ func TestDevIsReadyOnlyOnceItsSourceHasAnIndex(t *testing.T) {
 
 func TestDevThatIsInterruptedDuringTheIndexWaitDoesNotReportReadiness(t *testing.T) {
 	layout := provision.Layout(t.TempDir())
-	first, _ := startDev(t, string(layout), "--keepers=0")
+	first, _ := startDev(t, string(layout), "--keepers=0", "--source-dir="+layout.SourceDirectory()) // It selects one source with the keys.
 	require.NoError(t, first.Process.Signal(os.Interrupt))
 	require.NoError(t, first.Wait())
 	// Without its keys the source publishes no checkpoint, but it indexes the registry's once the replicas run.
 	for _, name := range []string{"attestors", "index"} {
+		require.DirExists(t, filepath.Join(layout.SourceDirectory(), name))
 		require.NoError(t, os.RemoveAll(filepath.Join(layout.SourceDirectory(), name)))
 	}
 
@@ -148,6 +149,7 @@ func TestDevThatIsInterruptedDuringTheIndexWaitDoesNotReportReadiness(t *testing
 		_, err := os.Stat(filepath.Join(layout.SourceDirectory(), "index", "checkpoint.json"))
 		return err == nil
 	}, 2*time.Minute, 100*time.Millisecond)
+	time.Sleep(2 * time.Second) // On all but a starved machine, the start has ended by then.
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
 	_ = dev.Wait() // The exit code depends on whether the start had ended.
 	require.NotContains(t, output.String(), "is ready")
