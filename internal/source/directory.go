@@ -132,7 +132,7 @@ func NewAttestorSet(epoch uint64, threshold int, publicKeys []ed25519.PublicKey)
 
 // ensureKeys generates count keys in directory, reusing those that a failed Init left.
 func ensureKeys(directory string, count int) ([]ed25519.PublicKey, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := filesystem.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
 	publicKeys := make([]ed25519.PublicKey, count)

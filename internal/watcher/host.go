@@ -17,6 +17,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/rpc/heartbeat"
@@ -70,7 +71,7 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		indexes.Add(location, opened)
 	}
 	if host.DataDirectory != "" {
-		if err := os.MkdirAll(host.DataDirectory, 0o700); err != nil {
+		if err := filesystem.CreateDirectory(host.DataDirectory, 0o700); err != nil {
 			return err
 		}
 	}

@@ -142,9 +142,29 @@ func SyncDirectory[Directory syncCloser](open func(string) (Directory, error), p
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// CreateDirectory is os.MkdirAll, and also makes the entry of each new directory durable.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	return createDirectory(path, mode, func(parent string) error { return SyncDirectory(os.Open, parent) })
+}
+
+func createDirectory(path string, mode fs.FileMode, syncParent func(string) error) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if MayExist(path) || parent == path {
+		return os.MkdirAll(path, mode) // It fails unless path is a directory.
+	}
+	if err := createDirectory(parent, mode, syncParent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return syncParent(parent)
+}
+
 // LockDirectory creates directory if need be, and locks the file lockName in it until the result is closed.
 func LockDirectory(directory, lockName string) (*flock.Flock, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(directory, lockName))

@@ -13,6 +13,7 @@ import (
 	"github.com/edsrzf/mmap-go"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -77,7 +78,7 @@ type table struct {
 }
 
 func openTable(directory string) (*table, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := filesystem.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, tableFileName), os.O_RDWR|os.O_CREATE, 0o600)

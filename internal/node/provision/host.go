@@ -157,7 +157,7 @@ func CopySourceDefinition(origin, destination string) error {
 func copyFile(origin, destination string) error {
 	content, readErr := os.ReadFile(origin)
 	info, statErr := os.Stat(origin)
-	if err := cmp.Or(readErr, statErr, os.MkdirAll(filepath.Dir(destination), directoryMode)); err != nil {
+	if err := cmp.Or(readErr, statErr, filesystem.CreateDirectory(filepath.Dir(destination), directoryMode)); err != nil {
 		return err
 	}
 	return filesystem.ReplaceFile(destination, content, info.Mode())

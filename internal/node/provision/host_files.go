@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -184,12 +183,12 @@ func loadHosts(layout Layout) ([]*InstalledHost, error) {
 func writeHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
 	host := hosts[hostIndex]
 	origin := layout.GetHostPaths(int(host.Replica.ID))
-	if err := cmp.Or(host.ensureKeys(origin), os.MkdirAll(layout.HostsDirectory(), directoryMode)); err != nil {
+	if err := cmp.Or(host.ensureKeys(origin), filesystem.CreateDirectory(layout.HostsDirectory(), directoryMode)); err != nil {
 		return err
 	}
 	// A copy that preserves modes must leave the host's system directories readable.
 	for _, directory := range []string{"etc/systemd/system", "etc/sysusers.d", "var/lib"} {
-		if err := os.MkdirAll(filepath.Join(host.Directory, directory), systemDirectoryMode); err != nil {
+		if err := filesystem.CreateDirectory(filepath.Join(host.Directory, directory), systemDirectoryMode); err != nil {
 			return err
 		}
 	}

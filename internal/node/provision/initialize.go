@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -105,7 +104,7 @@ func (l Layout) createDirectory() error {
 	if filesystem.MayExist(l.GenesisPath()) {
 		return fmt.Errorf("%s already holds a registry: %w", l, fs.ErrExist)
 	}
-	return os.MkdirAll(string(l), directoryMode)
+	return filesystem.CreateDirectory(string(l), directoryMode)
 }
 
 func addAccounts(layout Layout, config Config, document *genesis.Genesis) error {

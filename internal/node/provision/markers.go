@@ -56,11 +56,10 @@ func (m Markers) prepareFiles(kind string, values ...string) (files []filesystem
 			files = append(files, filesystem.File{Path: path, Mode: publicFileMode})
 		}
 	}
-	directory := filepath.Dir(string(m))
-	if len(files) == 0 || filesystem.MayExist(directory) {
-		return files, nil
+	if len(files) == 0 {
+		return nil, nil
 	}
-	return files, cmp.Or(os.MkdirAll(directory, directoryMode), filesystem.SyncDirectory(os.Open, filepath.Dir(directory)))
+	return files, filesystem.CreateDirectory(filepath.Dir(string(m)), directoryMode)
 }
 
 func (m Markers) recordValues(kind string, values ...string) error {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
-	"os"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -60,7 +60,7 @@ func (c Config) getKeeperBalance() (uint64, error) {
 // EnsureDesignatedKeys returns the accounts of keeperCount keeper keys in layout, and of the relay key of each host or
 // of the only source. It generates the keys that do not exist.
 func EnsureDesignatedKeys(layout Layout, keeperCount int) (accounts claim.DesignatedAccounts, err error) {
-	if err := os.MkdirAll(string(layout), directoryMode); err != nil {
+	if err := filesystem.CreateDirectory(string(layout), directoryMode); err != nil {
 		return accounts, err
 	}
 	if accounts.Keepers, err = ensureNumberedKeys(layout.KeeperKeyPath, keeperCount); err != nil {

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -55,7 +55,7 @@ type Log struct {
 
 // Open opens or creates the log of source in directory, to which the caller has exclusive access.
 func Open(directory string, source ledger.Source) (*Log, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := filesystem.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
 	log := &Log{source: source, statePath: filepath.Join(directory, "state.json")}

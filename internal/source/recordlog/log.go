@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 )
 
@@ -39,7 +39,7 @@ type Log struct {
 
 // Open opens or creates the log in directory, to which the caller has exclusive access.
 func Open(directory string, firstHeight uint64) (_ *Log, err error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := filesystem.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
 	log := &Log{statePath: filepath.Join(directory, "state.json")}

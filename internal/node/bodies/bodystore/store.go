@@ -73,6 +73,7 @@ type Store struct {
 	// recoveryMutex is held exclusively while the index is opened and replayed, and guards generation.
 	recoveryMutex sync.RWMutex
 	generation    uint64
+	tails         corruptTails
 }
 
 // Open opens or creates a store. On a full or failing disk, the store refuses writes until the disk recovers.
@@ -93,6 +94,7 @@ func Open(config Config) (*Store, error) {
 		},
 		writes:       make(chan *pendingWrite, maxPendingWrites),
 		pendingBytes: semaphore.NewWeighted(maxPendingBytes),
+		tails:        corruptTails{offsets: make(map[location]map[common.Hash]int64)},
 		closing:      make(chan struct{}),
 		writerDone:   make(chan struct{}),
 	}

@@ -13,7 +13,7 @@ import (
 var errIndexRecovering = errors.New("the body index is being recovered")
 
 // FindCopy is Get for a caller that decides whether a body is lost. It returns ErrNotFound only if the store has no intact
-// copy, and ErrUnreadable if a failed system call leaves that open.
+// copy, and ErrUnreadable if a failed system call leaves that open. The caller must verify the body against its members root.
 func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
 	if body, err := s.Get(claimID); err == nil {
 		return body, nil
@@ -24,7 +24,7 @@ func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
 	}
 	defer s.recoveryMutex.RUnlock()
 	// The list precedes the second lookup, because a replay adds a segment's records before it removes the segment from the list.
-	unreplayed, err := s.index.listReadErrors()
+	unreplayed, err := s.index.listLocations(readErrorKeyPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -37,12 +37,12 @@ func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
 	case len(unreplayed) > 0:
 		return nil, fmt.Errorf("%w: %s", ErrUnreadable, s.getSegmentPath(unreplayed[0].Segment))
 	}
-	return nil, ErrNotFound
+	return s.searchCorruptTails(claimID)
 }
 
-// listReadErrors returns the location of the first read error in each segment whose records the index may lack.
-func (x *index) listReadErrors() (starts []location, err error) {
-	err = x.scanPrefix(readErrorKeyPrefix, func(key, value []byte) {
+// listLocations returns the offset that each segment has under prefix.
+func (x *index) listLocations(prefix byte) (starts []location, err error) {
+	err = x.scanPrefix(prefix, func(key, value []byte) {
 		starts = append(starts, location{segmentNumber(binary.BigEndian.Uint32(key)), int64(binary.BigEndian.Uint64(value))})
 	})
 	return starts, err
@@ -52,7 +52,7 @@ func (x *index) listReadErrors() (starts []location, err error) {
 func (s *Store) replayUnreadableSegments() error {
 	s.recoveryMutex.RLock()
 	defer s.recoveryMutex.RUnlock()
-	starts, err := s.index.listReadErrors()
+	starts, err := s.index.listLocations(readErrorKeyPrefix)
 	for _, start := range starts {
 		err = errors.Join(err, s.replayUnreadableSegment(start))
 	}
@@ -72,9 +72,9 @@ func (s *Store) replayUnreadableSegment(start location) error {
 	if err := s.index.readValue([]byte(progressKey), &replayed); err != nil {
 		return err
 	}
-	hasReadError, keepUntilIndex := false, replayed.MaxKeepUntilIndex
+	hasReadError, keepUntilIndex, end := false, replayed.MaxKeepUntilIndex, start.Offset
 	err = scanRecords(file, start.Offset, func(offset int64, header recordHeader) error {
-		keepUntilIndex = max(keepUntilIndex, header.keepUntilIndex)
+		keepUntilIndex, end = max(keepUntilIndex, header.keepUntilIndex), offset+header.recordBytes()
 		err := s.addMissingRecord(header.claimID, location{start.Segment, offset})
 		if errors.Is(err, ErrCorrupt) {
 			hasReadError = hasReadError || errors.Is(err, syscall.EIO)
@@ -88,7 +88,11 @@ func (s *Store) replayUnreadableSegment(start location) error {
 	if hasReadError || errors.Is(err, syscall.EIO) {
 		return nil
 	}
-	return s.index.writeUpdates(indexUpdate{key: readErrorKey}, indexUpdate{encodeSegmentKey(start.Segment), keepUntilIndex})
+	updates := []indexUpdate{{key: readErrorKey}, {encodeSegmentKey(start.Segment), keepUntilIndex}}
+	if err != nil {
+		updates = append(updates, indexUpdate{start.Segment.encodeKey(corruptTailKeyPrefix), end})
+	}
+	return s.index.writeUpdates(updates...)
 }
 
 // addMissingRecord verifies and indexes the record at start, unless the index has a body for its claim.

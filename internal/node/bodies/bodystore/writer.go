@@ -262,6 +262,9 @@ func (w *writer) replayCurrentSegment() error {
 	})
 	if recordReadError(err); errors.Is(err, ErrCorrupt) {
 		w.store.config.Logger.Warn("ignoring the rest of a body segment", "segment", segment, "error", err)
+		if !errors.Is(err, syscall.EIO) {
+			updates = append(updates, indexUpdate{segment.encodeKey(corruptTailKeyPrefix), w.progress.End.Offset})
+		}
 	} else if err != nil {
 		return err
 	}

@@ -135,7 +135,7 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 	case readErr != nil && lackingCount > replicaCount/2:
 		failure = readErr
 	case lackingCount == replicaCount:
-		return s.findLastCopy(reference.ClaimID)
+		return s.findLastCopy(reference)
 	case lackingCount > replicaCount/2:
 		failure = fmt.Errorf("%w, and replicas %v are unreachable", errNoReachableCopy, disconnectedIDs)
 	default:
@@ -145,8 +145,11 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 }
 
 // findLastCopy reads the local copy of a body that every peer lacks.
-func (s *Syncer) findLastCopy(claimID common.Hash) ([]byte, error) {
-	body, err := s.config.Store.FindCopy(claimID)
+func (s *Syncer) findLastCopy(reference Reference) ([]byte, error) {
+	body, err := s.config.Store.FindCopy(reference.ClaimID)
+	if err == nil {
+		err = bodystore.Verify(body, reference.MembersRoot)
+	}
 	switch {
 	case err == nil:
 		return body, nil
@@ -155,7 +158,7 @@ func (s *Syncer) findLastCopy(claimID common.Hash) ([]byte, error) {
 	default:
 		err = describeReadError(s.config.Transport.ID(), err)
 	}
-	return nil, fmt.Errorf("fetch the body of claim %s: %w", claimID, err)
+	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, err)
 }
 
 func describeReadError(replicaID uint64, cause error) error {

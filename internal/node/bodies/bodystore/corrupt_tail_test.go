@@ -7,8 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Expected to fail: a replay finds the intact bodies after a corrupt record header.
-func TestKnownIssueCorruptRecordHeaderHidesLaterBodies(t *testing.T) {
+func TestFindCopyReturnsTheBodiesAfterACorruptRecordHeader(t *testing.T) {
 	disk := vfs.NewMem()
 	store := openStore(t, disk)
 	store.putRange(0, 3, 1)
@@ -17,6 +16,13 @@ func TestKnownIssueCorruptRecordHeaderHidesLaterBodies(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.NoError(t, disk.RemoveAll(store.index.directory))
 	store.openFiles(disk)
-	_, err := store.FindCopy(makeClaimID(1))
+	store.deleteOrphansFrom(3, 2)
+	for number := 1; number < 3; number++ {
+		store.requireError(number, ErrNotFound) // Only a copy that was verified against its members root is indexed.
+		body, err := store.FindCopy(makeClaimID(number))
+		require.NoError(t, err)
+		require.Equal(t, makeBody(number), body)
+	}
+	_, err := store.FindCopy(makeClaimID(0))
 	require.ErrorIs(t, err, ErrNotFound)
 }

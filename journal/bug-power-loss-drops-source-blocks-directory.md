@@ -1,0 +1,10 @@
+# A power loss dropped a source's new directories
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `power-loss-drops-source-blocks-directory`.
+- **Symptom:** on a disk that keeps only synced directory entries, one power loss emptied `blocks/`, and the source then exited at every start.
+- **Cause:** nothing synced the parent of a directory that `os.MkdirAll` had created. Attestors, watchers, indexes, the header table and the cluster directory did the same.
+- **Fix:** they use `filesystem.CreateDirectory`, which syncs the parent of each new directory.
+- **Test:** `TestCreateDirectorySyncsTheParentOfEachNewDirectory` tests that function. Only the reproduction shows the power loss, because the suites have no such disk for a source.
+- **Cost:** one fsync for each new directory.
+- **Failed attempts:** none.
