@@ -8,5 +8,7 @@
 - **Fix:** the index records where the replay stopped. A replica that is asked for a body that it lacks searches that rest, once, for records with valid
   checksums. It never indexes one: whoever receives such a body verifies it against the members root, and stores it anew.
 - **Test:** `TestFindCopyReturnsTheBodiesAfterACorruptRecordHeader`. It fails without the fix.
-- **Cost:** the search holds up to one segment in memory. A segment that an earlier release replayed has no such record until the index is rebuilt.
+- **Cost:** the search holds up to one segment in memory.
+- **Still open:** a segment that an earlier release replayed has no such record until the index is rebuilt (`upgrade-keeps-bodies-after-corrupt-header-hidden`,
+  `TestKnownIssueCorruptTailOfEarlierReleaseIsNotSearched`). Searching each segment beyond its indexed end would cover it, and has not been tried.
 - **Failed attempts:** none.

@@ -142,24 +142,26 @@ func SyncDirectory[Directory syncCloser](open func(string) (Directory, error), p
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// CreateDirectory is os.MkdirAll, and also makes the entry of each new directory durable.
+// CreateDirectory is os.MkdirAll, and also makes the entry of path, and of each new parent, durable.
 func CreateDirectory(path string, mode fs.FileMode) error {
 	return createDirectory(path, mode, func(parent string) error { return SyncDirectory(os.Open, parent) })
 }
 
 func createDirectory(path string, mode fs.FileMode, syncParent func(string) error) error {
-	path = filepath.Clean(path)
-	parent := filepath.Dir(path)
-	if MayExist(path) || parent == path {
-		return os.MkdirAll(path, mode) // It fails unless path is a directory.
-	}
-	if err := createDirectory(parent, mode, syncParent); err != nil {
-		return err
+	parents := []string{filepath.Dir(filepath.Clean(path))}
+	for last := parents[0]; !MayExist(last) && filepath.Dir(last) != last; last = filepath.Dir(last) {
+		parents = append(parents, filepath.Dir(last))
 	}
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
 	}
-	return syncParent(parent)
+	for _, parent := range parents {
+		// The caller may lack read access to a parent, or it may be on a read-only file system without fsync.
+		if err := syncParent(parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }
 
 // LockDirectory creates directory if need be, and locks the file lockName in it until the result is closed.
