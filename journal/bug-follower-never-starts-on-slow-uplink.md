@@ -13,3 +13,6 @@
 - **Failed attempt:** the first fix queued only requests over 256 KiB, so a book's shorter last stream kept timing out beside the queued one.
 - **Rejected:** a fixed limit on concurrent uploads would delay each start and failover on a fast link. A longer timeout alone would leave
   each stream below the replica's minimum upload rate.
+- **Flaky test:** `TestFollowerFailsIfTheQueueLeavesItsVerdictsOutdated` failed once under the race detector. Its replica opened the first eight requests at once, whichever
+  stream sent them, and in real time a request could also time out first. A stream without that response is still starting, and rightly waits. Each stream now gets
+  exactly one, and the three Go tests run in simulated time with the same limits.
