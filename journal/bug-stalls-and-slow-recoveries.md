@@ -11,7 +11,7 @@ runs were not repeated unless their record or the section below says so. None ha
 | Load above capacity | Refused claims wait behind newer ones, and seals take 20 to 53 s | [apply-thread.md](apply-thread.md) |
 | Quorum loss with pauses, power losses or slow uploads | `NO_QUORUM` after 3 to 14.5 s instead of 750 ms. In a later check, all but one of 1,027 slow refusals overlapped a fault of that replica or of the client's network. | [history-checker.md](history-checker.md) |
 | A last upload attempt is queued | It does not fail over, and waits for up to 30 s | [admission.md](admission.md) |
-| A load average of 200 to 350 | The challenge clock gained up to 752 ms, against a check of 500 ms. No window was short. | [independent-check.md](independent-check.md) |
+| A load average of 200 to 350 | The challenge clock gained up to 752 ms, against a check of 500 ms. No window was short. | [Explained and fixed](bug-clock-gains-after-late-ticks.md) |
 | Three of seven replicas cut off, and an overload from one address | Afterwards most requests still got no answer, once. The load generator was itself late. | |
 
 ## Attempts to repeat the overloads

@@ -41,6 +41,7 @@ type interval struct {
 type Meter struct {
 	intervals []interval // oldest first; the first serves only as the predecessor of the second
 	latency   latencyEstimator
+	gain      gainLimiter
 	// credit is negative until later intervals have paid for a fall of the latency.
 	credit time.Duration
 	// isHealthy is false at first and after an outage, until a majority reports in time.
@@ -51,6 +52,7 @@ type Meter struct {
 // CreateTick returns the tick to propose at now, and its sequence number.
 func (m *Meter) CreateTick(now time.Duration) (sequence uint64, tick statemachine.Tick) {
 	m.expireIntervals(now)
+	exactNow := now
 	now = now.Truncate(time.Millisecond)
 	next := interval{sequence: 1, start: now, end: now, deadline: now + MaxReportDelay + m.latency.getExtension()}
 	if len(m.intervals) > 0 {
@@ -69,7 +71,8 @@ func (m *Meter) CreateTick(now time.Duration) (sequence uint64, tick statemachin
 			startDelay += pending.end - pending.start
 		}
 	}
-	tick = statemachine.Tick{CreditMs: uint64(max(m.credit, 0).Milliseconds()), StartDelayMs: uint64(startDelay.Milliseconds())}
+	credit := m.gain.limitCredit(exactNow, next.sequence, m.credit, m.latency.steadyLatency) // The clock forfeits the rest.
+	tick = statemachine.Tick{CreditMs: uint64(credit.Milliseconds()), StartDelayMs: uint64(startDelay.Milliseconds())}
 	m.credit = min(m.credit, 0)
 	return next.sequence, tick
 }
@@ -77,6 +80,7 @@ func (m *Meter) CreateTick(now time.Duration) (sequence uint64, tick statemachin
 // AddReport records that replicaID applied the tick with the given sequence number and accepts refutations.
 func (m *Meter) AddReport(now time.Duration, sequence, replicaID uint64, voters []uint64) {
 	m.expireIntervals(now)
+	m.gain.addReport(now, sequence)
 	// The clock lags by the latency. It forfeits a fall of that, or it would catch up faster than real time.
 	previousExtension := m.latency.getExtension()
 	m.latency.addReport(now, sequence, replicaID, voters)
