@@ -70,6 +70,9 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	if !c.log.Complete {
 		reply.KnownMemberIds = c.config.KnownMemberIDs
 	}
+	if c.startup.recovery != nil {
+		reply.RefillIndex, reply.Unverified = c.startup.recovery.GetRefillIndex(), !c.startup.hasRunRaft
+	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {
 		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.GetVoters()})

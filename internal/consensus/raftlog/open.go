@@ -141,6 +141,7 @@ func (r *replay) buildLog() (log *Log, isIntact bool) {
 			gap = suffixSequenceGap
 		}
 		log.sequence += gap
+		log.TailUncertain = log.suffix == nil || log.suffix.tailUncertain
 		return log, false
 	}
 	if log.suffix = r.suffix; log.suffix != nil && r.isTailUncertain {
@@ -162,7 +163,10 @@ func (r *replay) buildSuffix() *Suffix {
 	if r.isTailLost || !r.last.GetComplete() {
 		return nil
 	}
-	lastIndex := r.last.GetLastIndex()
-	entries := EntriesFromProto(lastIndex+1-uint64(len(r.entries)), r.entries)
-	return &Suffix{r.last.GetEpoch(), entries, lastIndex, r.isTailUncertain || r.last.GetTailUncertain()}
+	last := EntryID{Index: r.last.GetLastIndex(), Term: r.last.GetTerm()}
+	entries := EntriesFromProto(last.Index+1-uint64(len(r.entries)), r.entries)
+	if len(entries) > 0 {
+		last = IdentifyEntry(entries[len(entries)-1])
+	}
+	return &Suffix{r.last.GetEpoch(), last, entries, r.isTailUncertain || r.last.GetTailUncertain()}
 }

@@ -6,11 +6,15 @@ import "go.etcd.io/raft/v3/raftpb"
 type Suffix struct {
 	// Epoch is the registry epoch of that log.
 	Epoch uint64
-	// entries ends at lastIndex, and may be empty.
+	// Last is the last entry of that log. If entries is empty, its term is an upper bound.
+	Last EntryID
+	// entries ends at Last, and may be empty.
 	entries       []*raftpb.Entry
-	lastIndex     uint64
 	tailUncertain bool
 }
+
+// GetRefillIndex returns the lowest commit index with which RestoreSuffix accepts s.
+func (s *Suffix) GetRefillIndex() uint64 { return s.Last.Index + 1 - max(uint64(len(s.entries)), 1) }
 
 // TakeSuffix returns the suffix that Open has found, once, or nil.
 func (l *Log) TakeSuffix() (suffix *Suffix) {
@@ -21,12 +25,11 @@ func (l *Log) TakeSuffix() (suffix *Suffix) {
 // RestoreSuffix makes the log Complete again if its committed entries reach suffix, and reports whether they do. The log then has
 // each entry of the damaged one that is or can become committed: no entry after one that differs from a committed entry can.
 func (l *Log) RestoreSuffix(suffix *Suffix) bool {
-	firstIndex := suffix.lastIndex + 1 - uint64(len(suffix.entries))
-	if l.Epoch != suffix.Epoch || l.CommitIndex < min(firstIndex, suffix.lastIndex) {
+	if l.Epoch != suffix.Epoch || l.CommitIndex < suffix.GetRefillIndex() {
 		return false
 	}
-	if l.CommitIndex < suffix.lastIndex {
-		if rest := suffix.entries[l.CommitIndex-firstIndex:]; l.Contains(IdentifyEntry(rest[0])) {
+	if l.CommitIndex < suffix.Last.Index {
+		if rest := suffix.entries[l.CommitIndex-suffix.GetRefillIndex():]; l.Contains(IdentifyEntry(rest[0])) {
 			l.Append(rest)
 		}
 	}

@@ -123,20 +123,3 @@ func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
 		p.continueCopy()
 	}
 }
-
-// refillLog takes the next step toward restoring p.suffix. Committed entries and snapshots of its epoch need no witnesses.
-func (p *Procedure) refillLog() {
-	if p.suffix == nil || p.suffix.Epoch != p.epoch || !p.repairState() {
-		return
-	}
-	if p.log.RestoreSuffix(p.suffix) {
-		p.suffix = nil
-		p.startAttempt()
-		return
-	}
-	sources := p.selectSources().excludeReplies(func(reply *pb.ProbeReply) bool { return reply.GetCommitIndex() <= p.log.CommitIndex })
-	if source := sources.findCopySource(p.failureCounts); source != 0 {
-		p.isRefilling = true
-		p.startCopy(phaseCopyingCommitted, source)
-	}
-}

@@ -18,8 +18,12 @@
 // A log whose last record was unreadable may have lost an acknowledged entry, so it counts in steps 1 and 3 only if every
 // voter has replied. The floor then covers each entry of which a copy is left.
 //
-// A log that has lost an older record is no witness either. If too few others are, it copies the committed entries of any intact
-// log until they reach its own later ones, which makes it whole again.
+// A log that has lost an older record is no witness either. If too few others are, or none is as up to date as it was, it copies
+// the committed entries of any intact log until they reach its own later ones, which makes it whole again. Until then it does not count
+// as a voter that has replied.
+//
+// A replica whose log may have lost entries that no witness has must also allow for an old disk among them. Unless every voter has replied,
+// it needs one more witness, or enough that have finished their own recovery.
 //
 // A state that cannot apply the log is repaired before step 2. The log counts for other replicas meanwhile.
 //
@@ -290,7 +294,7 @@ func (p *Procedure) evaluateProbes() {
 		return
 	}
 	witnesses := p.probed.selectComplete()
-	if !p.checkCoverage(p.probed, witnesses.findNewest(own)) {
+	if newest := witnesses.findNewest(own); !p.checkCoverage(p.probed, newest) || p.isSuffixNewer(newest) && p.canRefill(witnesses) {
 		p.refillLog()
 		return
 	}

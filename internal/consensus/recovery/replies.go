@@ -19,6 +19,13 @@ func (r replies) getMaxTerm() (term uint64) {
 	return term
 }
 
+func (r replies) getMaxCommitIndex() (commitIndex uint64) {
+	for _, reply := range r {
+		commitIndex = max(commitIndex, reply.GetCommitIndex())
+	}
+	return commitIndex
+}
+
 // selectComplete returns the replies that count: a replica that knows it has lost its log witnesses nothing.
 func (r replies) selectComplete() replies {
 	return r.excludeReplies(func(reply *pb.ProbeReply) bool { return !reply.GetComplete() })

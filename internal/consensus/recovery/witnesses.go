@@ -40,12 +40,19 @@ func (p *Procedure) checkCoverage(received replies, newest *pb.ProbeReply) bool 
 	complete := received.selectComplete()
 	for _, voters := range newest.GetVoterSets() {
 		ids, witnesses := voters.GetIds(), complete
-		if !received.includesOthers(ids, p.id) {
+		hasEveryCopy := received.includesOthers(ids, p.id) && !p.isAnyRefillPending(received)
+		if !hasEveryCopy {
 			witnesses = complete.selectCertain()
 		}
 		isSoleVoter := p.log.Complete && slices.Equal(ids, []uint64{p.id})
-		if count, required := witnesses.countAmong(ids), (len(ids)+1)/2; count < required && !isSoleVoter {
+		count, required := witnesses.countAmong(ids), (len(ids)+1)/2
+		if count < required && !isSoleVoter {
 			p.description = p.describeMissingVoters(ids, count, required, p.log.TailUncertain || complete.countAmong(ids) > count)
+			return false
+		}
+		hasNoSpareWitness := count == required && witnesses.excludeReplies((*pb.ProbeReply).GetUnverified).countAmong(ids) < required
+		if !hasEveryCopy && hasNoSpareWitness && (p.log.TailUncertain || p.isSuffixNewer(newest)) {
+			p.description = "its log may have lost its last entries, and another starting voter may have an old disk, so start every voter"
 			return false
 		}
 	}

@@ -964,8 +964,12 @@ type ProbeReply struct {
 	GenesisVoters []uint64 `protobuf:"varint,15,rep,packed,name=genesis_voters,json=genesisVoters,proto3" json:"genesis_voters,omitempty"`
 	// The replicas that were members before the sender lost its log. It is empty if the log is complete.
 	KnownMemberIds []uint64 `protobuf:"varint,16,rep,packed,name=known_member_ids,json=knownMemberIds,proto3" json:"known_member_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The commit index from which a log that has lost an older record can be made complete again, or 0.
+	RefillIndex uint64 `protobuf:"varint,17,opt,name=refill_index,json=refillIndex,proto3" json:"refill_index,omitempty"`
+	// The sender has not finished recovery since it started, so its disk may be an old copy.
+	Unverified    bool `protobuf:"varint,18,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1108,6 +1112,20 @@ func (x *ProbeReply) GetKnownMemberIds() []uint64 {
 		return x.KnownMemberIds
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetRefillIndex() uint64 {
+	if x != nil {
+		return x.RefillIndex
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
 }
 
 type VoterSet struct {
@@ -1784,7 +1802,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xcd\x05\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\x90\x06\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1805,7 +1823,11 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\vremoved_ids\x18\x0e \x03(\x04R\n" +
 	"removedIds\x12%\n" +
 	"\x0egenesis_voters\x18\x0f \x03(\x04R\rgenesisVoters\x12(\n" +
-	"\x10known_member_ids\x18\x10 \x03(\x04R\x0eknownMemberIds\"\x1c\n" +
+	"\x10known_member_ids\x18\x10 \x03(\x04R\x0eknownMemberIds\x12!\n" +
+	"\frefill_index\x18\x11 \x01(\x04R\vrefillIndex\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\x12 \x01(\bR\n" +
+	"unverified\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +

@@ -64,7 +64,7 @@ func TestDamagedLastRecordsDoNotWitnessForEachOther(t *testing.T) {
 }
 
 func TestTornLastRecordsRecoverUnaided(t *testing.T) {
-	for _, test := range []struct{ voterCount, tornCount, runningCount int }{{1, 1, 1}, {3, 3, 3}, {5, 5, 5}, {5, 1, 4}} {
+	for _, test := range []struct{ voterCount, tornCount, runningCount int }{{1, 1, 1}, {3, 3, 3}, {5, 5, 5}, {7, 1, 6}} {
 		c := startCluster(t, test.voterCount)
 		index := c.requireWrite(c.hosts[0])
 		for _, stopped := range c.hosts {

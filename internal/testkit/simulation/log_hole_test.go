@@ -52,3 +52,110 @@ func TestLogsWithDamagedOlderRecordsAreRefilledFromAnIntactOne(t *testing.T) {
 		}
 	}
 }
+
+// writeThroughThreeOfFive commits entryCount entries that only holders have, and cuts the power of every host. oldDisk is an earlier one of holders[0].
+func writeThroughThreeOfFive(t *testing.T, entryCount int) (c *cluster, holders []*host, oldDisk disk, index uint64) {
+	c = startCluster(t, 5)
+	c.runFor(3 * time.Second)
+	for range 10 {
+		c.requireWrite(c.hosts[0])
+	}
+	c.runFor(200 * time.Millisecond)
+	leader, followers := c.getRoles()
+	holders, oldDisk = []*host{followers[0], followers[1], leader}, followers[0].disk.copySynced()
+	c.partitionNetwork(holders...)
+	for range entryCount {
+		index = c.requireWrite(leader)
+	}
+	for _, stopped := range c.hosts {
+		stopped.cutPower()
+	}
+	c.healNetwork()
+	c.discoveringUntil = c.now + 2*electionTimeout // A damaged log then has every reply when it decides.
+	return c, holders, oldDisk, index
+}
+
+func (c *cluster) startHostsExcept(late *host) {
+	for _, started := range c.listHostsExcept(late) {
+		started.startProcess()
+	}
+}
+
+func TestDamagedOlderRecordBesideAnOldDiskLosesNoEntry(t *testing.T) {
+	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 1)
+	holders[0].disk = oldDisk
+	holders[1].damageOlderRecord()
+	c.startHostsExcept(holders[2])
+	c.waitUntilReady(holders[:2]...)
+	require.Greater(t, c.requireWrite(holders[0]), index)
+}
+
+func TestLogThatCannotBeRefilledWaitsForEveryVoterIfItWasTheNewest(t *testing.T) {
+	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 40) // They fill more than one segment.
+	holders[0].disk = oldDisk
+	holders[1].damageOlderRecord()
+	c.startHostsExcept(holders[2])
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, holders[1].getStatus().Refusal, "start every voter")
+	holders[2].startProcess()
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(holders[0]), index)
+}
+
+func TestDamagedLastRecordsAreNoWitnessesBeforeAnotherLogIsRefilled(t *testing.T) {
+	c, holders, _, index := writeThroughThreeOfFive(t, 1)
+	holders[0].damageLastRecord()
+	holders[1].damageLastRecord()
+	holders[2].damageOlderRecord()
+	c.intercept = func(sent envelope) bool { return sent.from == holders[2].id && sent.message.GetFetch() != nil }
+	c.startHosts()
+	c.runFor(5 * time.Second)
+	c.intercept = nil
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(holders[0]), index)
+}
+
+func TestLogThatLostItsEndDistrustsRecoveringWitnesses(t *testing.T) {
+	for _, findMarker := range []func(data, marker []byte) int{bytes.LastIndex, bytes.Index} { // The first marker is in the segment's header.
+		c, holders, oldDisk, index := writeThroughThreeOfFive(t, 1)
+		holders[0].disk = oldDisk
+		names, err := holders[1].disk.log.List("/log")
+		require.NoError(t, err)
+		holders[1].damageRecord(slices.Max(names), findMarker)
+		c.startHostsExcept(holders[2])
+		for range 2 { // The second start finds intact records after the damage.
+			c.runFor(5 * time.Second)
+			require.ErrorContains(t, holders[1].getStatus().Refusal, "start every voter")
+			holders[1].restartWithDisk(holders[1].disk)
+		}
+		holders[2].startProcess()
+		c.waitUntilReady(c.hosts...)
+		require.Greater(t, c.requireWrite(holders[0]), index)
+	}
+}
+
+func TestLogThatLostItsEndRecoversFromARunningMajority(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	index := c.requireWrite(leader)
+	followers[0].cutPower()
+	leader.cutPower()
+	leader.damageLastRecord()
+	leader.startProcess()
+	c.waitUntilReady(leader)
+	require.Greater(t, c.requireWrite(leader), index)
+}
+
+func TestOneVouchEndsTheWaitOfATornLogForALostVoter(t *testing.T) {
+	c := startCluster(t, 5)
+	index := c.requireWrite(c.hosts[0])
+	for _, stopped := range c.hosts {
+		stopped.cutPower()
+	}
+	c.hosts[0].appendTornRecord()
+	c.startHostsExcept(c.hosts[4])
+	c.runFor(time.Second)
+	require.NoError(t, c.vouchForHost(c.hosts[0]))
+	c.waitUntilReady(c.hosts[:4]...)
+	require.Greater(t, c.requireWrite(c.hosts[0]), index)
+}

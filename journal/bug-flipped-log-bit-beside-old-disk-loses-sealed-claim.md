@@ -1,0 +1,17 @@
+# A flipped bit in an old log record, beside one old disk, lost a sealed claim
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `flipped-log-bit-beside-old-disk-loses-sealed-claim`.
+- **Symptom:** three of five replicas stored a claim. One came back with an old disk, one had a flipped bit in an earlier record, and the third started late.
+  The claim was gone, although the damaged log still had its record. A damaged last record in place of the old disk had the same effect.
+- **Cause:** the [entries after the lost record](bug-three-flipped-log-bits-stop-cluster.md) were used only if too few witnesses replied. Otherwise the
+  replica recovered like an empty one, and the old disk was one of its witnesses.
+- **Fix:** a damaged log that was newer than every witness's is refilled first. Its probe replies name the commit index that it needs, so that the others count no uncertain
+  tail while that refill is possible. If it is not, or if the log has lost its end, the replica allows for one old disk. It then needs a reply from every voter, or one more witness, or enough
+  witnesses that have finished their own recovery.
+- **Tests:** `TestDamagedOlderRecordBesideAnOldDiskLosesNoEntry`, `TestLogThatCannotBeRefilledWaitsForEveryVoterIfItWasTheNewest`,
+  `TestDamagedLastRecordsAreNoWitnessesBeforeAnotherLogIsRefilled` and `TestLogThatLostItsEndDistrustsRecoveringWitnesses`. Each lost the entry without the fix.
+- **Cost:** if five replicas stop, one stays down and one has a torn last record, the others now wait for the fifth or for one `bcr cluster vouch`. They have the same disks and
+  messages as in the loss above, so no protocol can proceed in one case and wait in the other. A replica with a torn log still joins a running majority unaided.
+- **Changed test:** `TestTornLastRecordsRecoverUnaided` required that unsafe recovery of four of five. It now has six of seven, and `TestOneVouchEndsTheWaitOfATornLogForALostVoter` has the former case.
+- **Failed attempts:** none.
