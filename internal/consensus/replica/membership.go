@@ -53,7 +53,7 @@ func (r *Replica) AddMember(ctx context.Context, member Member, precondition Pre
 	})
 }
 
-// RemoveMember removes a replica once a majority of the remaining voters has every body. It may be called on any
+// RemoveMember removes a replica once a majority of the remaining voters has read every body. It may be called on any
 // replica, and repeated after an error. It returns the index of the resulting membership.
 func (r *Replica) RemoveMember(ctx context.Context, id uint64, precondition Precondition) (commitIndex statemachine.CommitIndex, err error) {
 	return r.reconcileMembership(ctx, precondition, func(current Membership) (*core.MembershipChange, error) {
@@ -106,7 +106,7 @@ func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondi
 			}
 			return statemachine.CommitIndex(status.Membership.Index), nil
 		}
-		if err := r.changeMembership(ctx, status, *change, precondition); err != nil {
+		if err := r.changeMembership(ctx, status, *change, startIndex, precondition); err != nil {
 			return 0, err
 		}
 	}
@@ -114,15 +114,23 @@ func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondi
 
 // changeMembership proposes one change once the resulting voters are ready for it. A replica has the bodies up to
 // an index only after applying that index, so waiting for bodies also proves that it is running and has caught up.
-func (r *Replica) changeMembership(ctx context.Context, status Status, change core.MembershipChange, precondition Precondition) error {
+func (r *Replica) changeMembership(ctx context.Context, status Status, change core.MembershipChange, startIndex statemachine.CommitIndex, precondition Precondition) error {
 	change.ExpectedIndex = status.Membership.Index
 	voters := status.Membership.WithChange(change).GetVoters()
 	if slices.Contains(voters, change.Member.ID) {
-		if err := r.waitForBodiesUnlessSuperseded(ctx, []uint64{change.Member.ID}, status.AppliedIndex, precondition); err != nil {
+		if err := waitForBodiesUnlessSuperseded(ctx, precondition, func(ctx context.Context) error {
+			return r.waitForBodies(ctx, []uint64{change.Member.ID}, status.AppliedIndex)
+		}); err != nil {
 			return err
 		}
 	}
-	if err := r.waitForBodiesUnlessSuperseded(ctx, voters, r.GetStatus().AppliedIndex, precondition); err != nil {
+	if err := waitForBodiesUnlessSuperseded(ctx, precondition, func(ctx context.Context) error {
+		commitIndex := max(r.GetStatus().AppliedIndex, startIndex)
+		if change.Remove { // The removed replica may hold the last intact copy of a body.
+			return r.config.Bodies.WaitVerified(ctx, voters, len(voters)/2+1, commitIndex, startIndex)
+		}
+		return r.waitForBodies(ctx, voters, commitIndex)
+	}); err != nil {
 		return err
 	}
 	if change.Remove {
@@ -144,13 +152,13 @@ func (r *Replica) waitForBodies(ctx context.Context, replicaIDs []uint64, commit
 	return r.config.Bodies.WaitComplete(ctx, replicaIDs, len(replicaIDs)/2+1, commitIndex)
 }
 
-// waitForBodiesUnlessSuperseded is like waitForBodies, but ends once precondition returns Superseded. Its other errors, such as
+// waitForBodiesUnlessSuperseded runs waitForBodies, but ends once precondition returns Superseded. Its other errors, such as
 // a read that fails during an election, do not end the wait.
-func (r *Replica) waitForBodiesUnlessSuperseded(ctx context.Context, replicaIDs []uint64, commitIndex statemachine.CommitIndex, precondition Precondition) error {
+func waitForBodiesUnlessSuperseded(ctx context.Context, precondition Precondition, waitForBodies func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- r.waitForBodies(ctx, replicaIDs, commitIndex) }()
+	go func() { result <- waitForBodies(ctx) }()
 	for {
 		select {
 		case err := <-result:

@@ -63,6 +63,8 @@ type Bodies interface {
 	CopyMissing(ctx context.Context) error
 	// WaitComplete returns once requiredCount of replicaIDs have every body sealed up to commitIndex.
 	WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex statemachine.CommitIndex) error
+	// WaitVerified is WaitComplete, but a replica counts only the bodies that it has read since it applied startIndex.
+	WaitVerified(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex, startIndex statemachine.CommitIndex) error
 }
 
 // Config configures a Replica.

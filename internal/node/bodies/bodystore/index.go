@@ -18,16 +18,15 @@ import (
 
 // The keys of the index. Each value is the big-endian encoding of the named type.
 const (
-	bodyKeyPrefix        = 'b' // + claim id: location of its newest record
-	cursorKey            = "c" // uint64: see Store.SetCursor
-	damageKeyPrefix      = 'd' // + number of a segment that has lost records: bool
-	endKeyPrefix         = 'e' // + segment number: int64, the size that its indexed records need
-	hasEndsKey           = "h" // bool: every segment with an indexed record has an end
-	lostKeyPrefix        = 'l' // + claim id: bool, see Store.MarkLost
-	progressKey          = "p" // progress
-	corruptTailKeyPrefix = 'q' // + number of a segment whose replay stopped at a corrupt header: int64, its offset
-	readErrorKeyPrefix   = 'r' // + number of a segment whose replay got EIO: int64, the offset of the first such record
-	segmentKeyPrefix     = 's' // + number of a segment not yet searched for orphans: uint64, its keep_until_index
+	bodyKeyPrefix      = 'b' // + claim id: location of its newest record
+	cursorKey          = "c" // uint64: see Store.SetCursor
+	damageKeyPrefix    = 'd' // + number of a segment that has lost records: bool
+	endKeyPrefix       = 'e' // + segment number: int64, the size that its indexed records need
+	hasEndsKey         = "h" // bool: every segment with an indexed record has an end
+	lostKeyPrefix      = 'l' // + claim id: bool, see Store.MarkLost
+	progressKey        = "p" // progress
+	readErrorKeyPrefix = 'r' // + number of a segment whose replay got a read error: int64, the offset of the first such record
+	segmentKeyPrefix   = 's' // + number of a segment not yet searched for orphans: uint64, its keep_until_index
 )
 
 var errIndexClosed = errors.New("the body index is closed")

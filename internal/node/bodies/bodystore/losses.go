@@ -1,6 +1,8 @@
 package bodystore
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -9,8 +11,10 @@ import (
 )
 
 // CheckSegments finds the segments that were deleted or truncated. If there is a new one, the cursor reverts to 0 in a new
-// generation, and Has reports only those of its bodies that it can read. It also indexes the records that have become readable.
+// generation, and Has reports only those of its bodies that it can read. It also indexes the records that have become readable,
+// and makes FindCopy search the segments that were put back.
 func (s *Store) CheckSegments() error {
+	defer s.tails.isCurrent.Store(false)
 	return errors.Join(s.replayUnreadableSegments(), s.findTruncatedSegments())
 }
 
@@ -31,10 +35,16 @@ func (s *Store) findTruncatedSegments() error {
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if size >= end {
+		if size < end {
+			s.config.Logger.Warn("a body segment is missing or truncated", "segment", segment, "size", size, "expected_size", end)
+		} else if size == end || uint32(segment) >= s.firstMutableSegment.Load() {
+			continue
+		} else if isDamaged, err := s.index.isDamaged(segment); err != nil {
+			return err
+		} else if !isDamaged {
 			continue
 		}
-		s.config.Logger.Warn("a body segment is missing or truncated", "segment", segment, "size", size, "expected_size", end)
+		// A damaged segment that has grown was put back. Recording its size reveals a second loss.
 		if err := s.recordTruncation(segment, size); err != nil {
 			return err
 		}
@@ -44,18 +54,55 @@ func (s *Store) findTruncatedSegments() error {
 
 // recordTruncation keeps the segment's index entries, which are valid again if the operator puts the file back.
 func (s *Store) recordTruncation(segment segmentNumber, size int64) error {
-	s.recoveryMutex.Lock()
-	defer s.recoveryMutex.Unlock()
-	s.generation++
 	if uint32(segment) >= s.firstMutableSegment.Load() {
 		s.damagedSegment.Store(uint32(segment))
 	}
-	return s.index.writeUpdates(
-		indexUpdate{segment.encodeKey(damageKeyPrefix), true}, indexUpdate{segment.encodeKey(endKeyPrefix), size}, indexUpdate{key: []byte(cursorKey)},
-	)
+	return s.resetCursor(indexUpdate{segment.encodeKey(damageKeyPrefix), true}, indexUpdate{segment.encodeKey(endKeyPrefix), size})
 }
 
-// addMissingEnds derives the ends of the segments in an index that an earlier release wrote.
+// VerifyBodies reads the indexed bodies of claimIDs. If one is damaged, the cursor reverts to 0 in a new generation, and Has
+// reports only those bodies of its segment that it can read.
+func (s *Store) VerifyBodies(ctx context.Context, claimIDs []common.Hash) error {
+	var updates []indexUpdate
+	for _, claimID := range claimIDs {
+		found, err := s.index.findBody(claimID)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if found.Segment == 0 {
+			continue
+		}
+		if _, err := s.readRecord(claimID, found); err != nil {
+			s.damagedSegment.Store(uint32(found.Segment))
+			updates = append(updates, indexUpdate{found.Segment.encodeKey(damageKeyPrefix), true})
+		}
+	}
+	if len(updates) == 0 {
+		return nil
+	}
+	s.config.Logger.Warn("found damaged bodies", "count", len(updates))
+	if err := s.resetCursor(updates...); err != nil {
+		return err
+	}
+	return s.index.flushUpdates() // Otherwise a reopened index could report the bodies again.
+}
+
+// resetCursor applies updates that void earlier results of Has.
+func (s *Store) resetCursor(updates ...indexUpdate) error {
+	s.recoveryMutex.Lock()
+	defer s.recoveryMutex.Unlock()
+	s.generation++
+	s.tails.isCurrent.Store(false)
+	return s.index.writeUpdates(append(updates, indexUpdate{key: []byte(cursorKey)})...)
+}
+
+func (x *index) isDamaged(segment segmentNumber) (isDamaged bool, err error) {
+	err = x.readValue(segment.encodeKey(damageKeyPrefix), &isDamaged)
+	return isDamaged, err
+}
+
+// addMissingEnds derives the ends of the segments in an index that an earlier release wrote. It also queues them for the
+// collection of orphans again, which indexes the records that such a release skipped after a read error.
 func (x *index) addMissingEnds() error {
 	var hasEnds bool
 	if err := x.readValue([]byte(hasEndsKey), &hasEnds); err != nil || hasEnds {
@@ -70,9 +117,18 @@ func (x *index) addMissingEnds() error {
 	if err != nil {
 		return err
 	}
+	var replayed progress
+	if err := x.readValue([]byte(progressKey), &replayed); err != nil {
+		return err
+	}
 	updates := []indexUpdate{{[]byte(hasEndsKey), true}}
 	for segment, end := range ends {
-		updates = append(updates, indexUpdate{segment.encodeKey(endKeyPrefix), end})
+		// A collected segment has no keep_until_index. With too low a value, a state that is being rebuilt would make its bodies orphans.
+		keepUntilIndex := replayed.MaxKeepUntilIndex
+		if err := x.readValue(encodeSegmentKey(segment), &keepUntilIndex); err != nil {
+			return err
+		}
+		updates = append(updates, indexUpdate{segment.encodeKey(endKeyPrefix), end}, indexUpdate{encodeSegmentKey(segment), keepUntilIndex})
 	}
 	return x.writeUpdates(updates...)
 }

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -54,7 +53,7 @@ func appendRecord(buffer []byte, claimID common.Hash, body []byte, keepUntilInde
 // readRecordHeader returns io.EOF at the end of the segment, also within a torn header.
 func readRecordHeader(segment io.ReaderAt, offset int64) (recordHeader, error) {
 	encoded := make([]byte, recordHeaderBytes)
-	if _, err := segment.ReadAt(encoded, offset); errors.Is(err, syscall.EIO) {
+	if _, err := segment.ReadAt(encoded, offset); isDiskFailure(err) {
 		return recordHeader{}, fmt.Errorf("%w: read at offset %d: %w", ErrCorrupt, offset, err)
 	} else if err != nil {
 		return recordHeader{}, err
@@ -116,7 +115,7 @@ func (s *Store) listSegments() ([]segmentNumber, error) {
 	var segments []segmentNumber
 	for _, name := range names {
 		var segment segmentNumber
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &segment); err == nil {
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &segment); err == nil && name == fmt.Sprintf(segmentNameFormat, segment) {
 			segments = append(segments, segment)
 		}
 	}

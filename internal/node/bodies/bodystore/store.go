@@ -94,7 +94,6 @@ func Open(config Config) (*Store, error) {
 		},
 		writes:       make(chan *pendingWrite, maxPendingWrites),
 		pendingBytes: semaphore.NewWeighted(maxPendingBytes),
-		tails:        corruptTails{offsets: make(map[location]map[common.Hash]int64)},
 		closing:      make(chan struct{}),
 		writerDone:   make(chan struct{}),
 	}
@@ -200,7 +199,7 @@ func (s *Store) readRecord(claimID common.Hash, start location) ([]byte, error) 
 	return readBody(segment, start.Offset, header)
 }
 
-// Has reports whether the index lists a body. It reads only a body in a segment that CheckSegments found damaged.
+// Has reports whether the index lists a body. It reads only a body in a segment that CheckSegments or VerifyBodies found damaged.
 // If the claim was sealed before the call, a body that it reports is never deleted.
 func (s *Store) Has(claimID common.Hash) (bool, error) {
 	s.locationMutex.Lock()
@@ -209,8 +208,7 @@ func (s *Store) Has(claimID common.Hash) (bool, error) {
 	if err != nil || found.Segment == 0 {
 		return false, err
 	}
-	var isDamaged bool
-	if err := s.index.readValue(found.Segment.encodeKey(damageKeyPrefix), &isDamaged); err != nil || !isDamaged {
+	if isDamaged, err := s.index.isDamaged(found.Segment); err != nil || !isDamaged {
 		return err == nil, err
 	}
 	_, err = s.readRecord(claimID, found)
@@ -221,7 +219,7 @@ func (s *Store) Has(claimID common.Hash) (bool, error) {
 // reverts whenever the index loses entries.
 type Cursor struct {
 	Sequence uint64
-	// Generation is never 0, and changes when the index is reopened or a segment is found truncated. Both can lose bodies, so the results
+	// Generation is never 0, and changes when the index is reopened or a segment is found damaged. Both can lose bodies, so the results
 	// of Has in an earlier generation are void.
 	Generation uint64
 }

@@ -5,16 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
 	"github.com/ethereum/go-ethereum/common"
 )
 
 var errIndexRecovering = errors.New("the body index is being recovered")
 
+// VerifyFunc returns an error unless body has the members root of its claim.
+type VerifyFunc func(body []byte) error
+
 // FindCopy is Get for a caller that decides whether a body is lost. It returns ErrNotFound only if the store has no intact
-// copy, and ErrUnreadable if a failed system call leaves that open. The caller must verify the body against its members root.
-func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
+// copy, and ErrUnreadable if a failed system call leaves that open. It applies verify only to records that the index lacks.
+func (s *Store) FindCopy(claimID common.Hash, verify VerifyFunc) ([]byte, error) {
 	if body, err := s.Get(claimID); err == nil {
 		return body, nil
 	}
@@ -29,15 +31,19 @@ func (s *Store) FindCopy(claimID common.Hash) ([]byte, error) {
 		return nil, err
 	}
 	body, err := s.Get(claimID)
-	switch {
-	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt):
+	if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
 		return body, err
-	case errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist):
+	}
+	body, searchErr := s.searchCorruptTails(claimID, verify)
+	switch {
+	case searchErr == nil:
+		return body, nil
+	case isDiskFailure(err):
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	case len(unreplayed) > 0:
 		return nil, fmt.Errorf("%w: %s", ErrUnreadable, s.getSegmentPath(unreplayed[0].Segment))
 	}
-	return s.searchCorruptTails(claimID)
+	return nil, searchErr
 }
 
 // listLocations returns the offset that each segment has under prefix.
@@ -72,12 +78,12 @@ func (s *Store) replayUnreadableSegment(start location) error {
 	if err := s.index.readValue([]byte(progressKey), &replayed); err != nil {
 		return err
 	}
-	hasReadError, keepUntilIndex, end := false, replayed.MaxKeepUntilIndex, start.Offset
+	hasReadError, keepUntilIndex := false, replayed.MaxKeepUntilIndex
 	err = scanRecords(file, start.Offset, func(offset int64, header recordHeader) error {
-		keepUntilIndex, end = max(keepUntilIndex, header.keepUntilIndex), offset+header.recordBytes()
+		keepUntilIndex = max(keepUntilIndex, header.keepUntilIndex)
 		err := s.addMissingRecord(header.claimID, location{start.Segment, offset})
 		if errors.Is(err, ErrCorrupt) {
-			hasReadError = hasReadError || errors.Is(err, syscall.EIO)
+			hasReadError = hasReadError || isDiskFailure(err)
 			return nil
 		}
 		return err
@@ -85,14 +91,10 @@ func (s *Store) replayUnreadableSegment(start location) error {
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	if hasReadError || errors.Is(err, syscall.EIO) {
+	if hasReadError || isDiskFailure(err) {
 		return nil
 	}
-	updates := []indexUpdate{{key: readErrorKey}, {encodeSegmentKey(start.Segment), keepUntilIndex}}
-	if err != nil {
-		updates = append(updates, indexUpdate{start.Segment.encodeKey(corruptTailKeyPrefix), end})
-	}
-	return s.index.writeUpdates(updates...)
+	return s.index.writeUpdates(indexUpdate{key: readErrorKey}, indexUpdate{encodeSegmentKey(start.Segment), keepUntilIndex})
 }
 
 // addMissingRecord verifies and indexes the record at start, unless the index has a body for its claim.

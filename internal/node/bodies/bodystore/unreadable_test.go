@@ -43,12 +43,12 @@ func TestFindCopyReportsNoAbsenceWhileASegmentIsUnindexed(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.NoError(t, disk.RemoveAll(store.index.directory))
 	store.openFiles(failReads(disk, store.getSegmentPath(1)))
-	_, err := store.FindCopy(makeClaimID(0))
+	_, err := store.FindCopy(makeClaimID(0), acceptBody)
 	require.ErrorIs(t, err, ErrUnreadable)
 
 	require.NoError(t, disk.Remove(store.getSegmentPath(1)))
 	require.NoError(t, store.CheckSegments())
-	_, err = store.FindCopy(makeClaimID(0))
+	_, err = store.FindCopy(makeClaimID(0), acceptBody)
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
@@ -59,7 +59,7 @@ func TestFindCopyReportsNoAbsenceDuringAReplay(t *testing.T) {
 	disk := vfs.NewMem()
 	store = openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".bodies") && isReplayExpected.Swap(false) {
-			_, err := store.FindCopy(makeClaimID(0))
+			_, err := store.FindCopy(makeClaimID(0), acceptBody)
 			replayErrors <- err
 		}
 		return nil
@@ -74,7 +74,7 @@ func TestFindCopyReportsNoAbsenceDuringAReplay(t *testing.T) {
 
 	require.NotErrorIs(t, <-replayErrors, ErrNotFound)
 	require.Eventually(t, func() bool {
-		_, err := store.FindCopy(makeClaimID(1))
+		_, err := store.FindCopy(makeClaimID(1), acceptBody)
 		return errors.Is(err, ErrNotFound)
 	}, 30*time.Second, time.Millisecond)
 	store.requireRange(0, 1)

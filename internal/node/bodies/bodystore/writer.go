@@ -3,6 +3,7 @@ package bodystore
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -87,7 +88,7 @@ func (w *writer) commitGroup(group []*pendingWrite) {
 	err := w.appendGroup(group)
 	if err != nil {
 		w.closeSegment()
-		if isFirstGroup {
+		if isFirstGroup && w.progress.End.Segment == w.lastSegment {
 			// Otherwise a full disk would leave one file for each attempt. A file that remains is harmless.
 			_ = w.store.config.FS.Remove(w.store.getSegmentPath(w.lastSegment))
 		}
@@ -139,7 +140,14 @@ func (w *writer) publishRecords(updates []indexUpdate) error {
 }
 
 func (w *writer) createSegment() error {
-	w.lastSegment++
+	// A segment that was absent during the replay may have been put back. Create would empty it.
+	for w.lastSegment++; ; w.lastSegment++ {
+		if _, err := w.store.config.FS.Stat(w.store.getSegmentPath(w.lastSegment)); errors.Is(err, os.ErrNotExist) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
 	w.progress.End = location{Segment: w.lastSegment}
 	file, err := w.store.config.FS.Create(w.store.getSegmentPath(w.lastSegment), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -171,6 +179,7 @@ func (w *writer) recoverIndex(isCorrupt bool) error {
 	w.store.recoveryMutex.Lock()
 	defer w.store.recoveryMutex.Unlock()
 	w.store.generation++
+	w.store.tails.isCurrent.Store(false)
 	w.store.index.closeDatabase()
 	if !isCorrupt {
 		if err := w.openIndex(); err == nil || isDiskFailure(err) && !failstop.IsUnreadable(w.store.config.FS, err) {
@@ -246,7 +255,7 @@ func (w *writer) replayCurrentSegment() error {
 		return err
 	}
 	recordReadError := func(cause error) {
-		if errors.Is(cause, syscall.EIO) && !hasReadError {
+		if isDiskFailure(cause) && !hasReadError {
 			updates, hasReadError = append(updates, indexUpdate{segment.encodeKey(readErrorKeyPrefix), w.progress.End.Offset}), true
 		}
 	}
@@ -262,9 +271,6 @@ func (w *writer) replayCurrentSegment() error {
 	})
 	if recordReadError(err); errors.Is(err, ErrCorrupt) {
 		w.store.config.Logger.Warn("ignoring the rest of a body segment", "segment", segment, "error", err)
-		if !errors.Is(err, syscall.EIO) {
-			updates = append(updates, indexUpdate{segment.encodeKey(corruptTailKeyPrefix), w.progress.End.Offset})
-		}
 	} else if err != nil {
 		return err
 	}

@@ -146,9 +146,9 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 
 // findLastCopy reads the local copy of a body that every peer lacks.
 func (s *Syncer) findLastCopy(reference Reference) ([]byte, error) {
-	body, err := s.config.Store.FindCopy(reference.ClaimID)
+	body, err := s.config.Store.FindCopy(reference.ClaimID, reference.verifyBody)
 	if err == nil {
-		err = bodystore.Verify(body, reference.MembersRoot)
+		err = reference.verifyBody(body)
 	}
 	switch {
 	case err == nil:
@@ -161,6 +161,8 @@ func (s *Syncer) findLastCopy(reference Reference) ([]byte, error) {
 	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, err)
 }
 
+func (r Reference) verifyBody(body []byte) error { return bodystore.Verify(body, r.MembersRoot) }
+
 func describeReadError(replicaID uint64, cause error) error {
 	return fmt.Errorf("%w, but replica %d may have it: %w; if that error is permanent, move the file away", errNoReachableCopy, replicaID, cause)
 }
@@ -168,18 +170,24 @@ func describeReadError(replicaID uint64, cause error) error {
 func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	body, err := s.config.Transport.Call(ctx, peerID, lanes.Body, methodGet, reference.ClaimID[:])
+	body, err := s.config.Transport.Call(ctx, peerID, lanes.Body, methodGet, slices.Concat(reference.MembersRoot[:], reference.ClaimID[:]))
 	if err != nil {
 		return nil, err
 	}
-	if err := bodystore.Verify(body, reference.MembersRoot); err != nil {
+	if err := reference.verifyBody(body); err != nil {
 		return nil, fmt.Errorf("the body from replica %d does not match members root: %w", peerID, err)
 	}
 	return body, nil
 }
 
 func (s *Syncer) handleGet(_ context.Context, _ uint64, request []byte) ([]byte, error) {
-	body, err := s.config.Store.FindCopy(common.BytesToHash(request))
+	reference := Reference{ClaimID: common.BytesToHash(request)}
+	verify := func([]byte) error { return nil } // An earlier build sends no members root.
+	if len(request) == 2*common.HashLength {
+		reference.MembersRoot = common.Hash(request)
+		verify = reference.verifyBody
+	}
+	body, err := s.config.Store.FindCopy(reference.ClaimID, verify)
 	if errors.Is(err, bodystore.ErrNotFound) {
 		return nil, apierror.New(apierror.NotFound, "%v", err)
 	}
