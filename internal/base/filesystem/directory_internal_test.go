@@ -24,3 +24,10 @@ func TestCreateDirectorySyncsTheParentOfEachNewDirectory(t *testing.T) {
 	require.NoError(t, CreateDirectory(root+"/missing/../other", 0o700))
 	require.DirExists(t, root+"/missing/../other")
 }
+
+func TestCreateNewDirectoryKeepsAndRefusesAnExistingOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "replica-6")
+	require.NoError(t, CreateNewDirectory(path, 0o700))
+	require.ErrorIs(t, CreateNewDirectory(path, 0o700), syscall.EEXIST)
+	require.DirExists(t, path)
+}

@@ -147,6 +147,17 @@ func CreateDirectory(path string, mode fs.FileMode) error {
 	return createDirectory(path, mode, func(parent string) error { return SyncDirectory(os.Open, parent) })
 }
 
+// CreateNewDirectory is os.Mkdir, and also makes the entry of path durable. If that fails, it removes the directory.
+func CreateNewDirectory(path string, mode fs.FileMode) error {
+	if err := os.Mkdir(path, mode); err != nil {
+		return err
+	}
+	if err := CreateDirectory(path, mode); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
 func createDirectory(path string, mode fs.FileMode, syncParent func(string) error) error {
 	parents := []string{filepath.Dir(filepath.Clean(path))}
 	for last := parents[0]; !MayExist(last) && filepath.Dir(last) != last; last = filepath.Dir(last) {

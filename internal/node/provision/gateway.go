@@ -45,7 +45,7 @@ func AddGateway(layout Layout, id uint64, clientURL string) error {
 		return err
 	}
 	directory := layout.GatewayDirectory(id)
-	if err := os.Mkdir(directory, directoryMode); err != nil {
+	if err := filesystem.CreateNewDirectory(directory, directoryMode); err != nil {
 		return err
 	}
 	if err := cmp.Or(

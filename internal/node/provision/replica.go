@@ -122,7 +122,7 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 		return err
 	}
 	directory := layout.ReplicaDirectory(replica.ID)
-	if err := os.Mkdir(directory, directoryMode); err != nil {
+	if err := filesystem.CreateNewDirectory(directory, directoryMode); err != nil {
 		return err
 	}
 	issuePeer := func(authority *pki.Authority) (pki.KeyPair, error) { return authority.IssuePeer(replica.ID) }
