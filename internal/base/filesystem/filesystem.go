@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -75,6 +76,12 @@ func NewReplacement(path string, mode fs.FileMode) (*Replacement, error) {
 }
 
 func (r *Replacement) Write(content []byte) (int, error) { return r.pending.Write(content) }
+
+// Reset drops what was written.
+func (r *Replacement) Reset() error {
+	_, err := r.pending.Seek(0, io.SeekStart)
+	return cmp.Or(err, r.pending.Truncate(0))
+}
 
 // Commit replaces the file, atomically and durably.
 func (r *Replacement) Commit() error {

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,13 +13,17 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// backupChunkBytes is small enough that a slow connection sends each message within the write timeout.
-const backupChunkBytes = 256 << 10
+const (
+	// backupChunkBytes is small enough that a slow connection sends each message within the write timeout, and the client's idle timeout.
+	backupChunkBytes = 64 << 10
+	// backupProgressInterval is the time after which a backup that advances without filling a chunk sends an empty one.
+	backupProgressInterval = time.Second
+)
 
 // StreamBackup implements AdminService. It holds one view throughout, which delays no write but keeps the
 // replica from reclaiming the disk space of values that are overwritten meanwhile.
 func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest, stream *connect.ServerStream[bcrv1.StreamBackupResponse]) error {
-	sender := &backupWriter{server: s, stream: stream}
+	sender := &backupWriter{server: s, stream: stream, sendTime: time.Now()}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	report, err := readConsistent(ctx, s, nil, func(view *registry.View) (*bcrv1.BackupReport, error) {
 		sender.lastSequence = view.LastSequence()
@@ -28,7 +33,7 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 			}
 			return s.config.Bodies.GetBody(ctx, reference)
 		}
-		return backup.BuildReport(view), backup.Write(ctx, writer, s.config.Genesis, view, getBody)
+		return backup.BuildReport(view), backup.Write(ctx, progressWriter{writer, sender}, s.config.Genesis, view, getBody)
 	})
 	if err == nil {
 		err = writer.Flush()
@@ -45,17 +50,36 @@ type backupWriter struct {
 	stream *connect.ServerStream[bcrv1.StreamBackupResponse]
 
 	sentSequence, lastSequence registry.Sequence
+	sendTime                   time.Time
 }
 
 func (w *backupWriter) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); offset += backupChunkBytes {
-		if w.server.isDraining() {
-			return offset, errDraining
-		}
-		chunk := data[offset:min(offset+backupChunkBytes, len(data))]
-		if err := w.stream.Send(&bcrv1.StreamBackupResponse{Chunk: chunk, SentClaimCount: uint64(w.sentSequence), TotalClaimCount: uint64(w.lastSequence)}); err != nil {
+		if err := w.sendChunk(data[offset:min(offset+backupChunkBytes, len(data))]); err != nil {
 			return offset, err
 		}
 	}
 	return len(data), nil
+}
+
+func (w *backupWriter) sendChunk(chunk []byte) error {
+	if w.server.isDraining() {
+		return errDraining
+	}
+	w.sendTime = time.Now()
+	return w.stream.Send(&bcrv1.StreamBackupResponse{Chunk: chunk, SentClaimCount: uint64(w.sentSequence), TotalClaimCount: uint64(w.lastSequence)})
+}
+
+// progressWriter lets the client tell a slow backup from a hung disk. A timer would also send while a read hangs.
+type progressWriter struct {
+	buffer *bufio.Writer
+	sender *backupWriter
+}
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.buffer.Write(data)
+	if err == nil && time.Since(w.sender.sendTime) >= backupProgressInterval {
+		err = w.sender.sendChunk(nil)
+	}
+	return byteCount, err
 }

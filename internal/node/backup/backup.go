@@ -36,7 +36,8 @@ var streamHeader = binary.BigEndian.AppendUint32([]byte(streamMagic), formatVers
 // GetBodyFunc returns the compressed members of a sealed claim with an external body.
 type GetBodyFunc func(context.Context, bodysync.Reference) ([]byte, error)
 
-// Write writes the backup stream of the registry at view.
+// Write writes the backup stream of the registry at view. While it scans claims without an external body, it makes empty writes
+// to show progress.
 func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, view *registry.View, getBody GetBodyFunc) error {
 	encodedGenesis, err := document.Encode()
 	if err != nil {
@@ -51,7 +52,11 @@ func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, vie
 	if err := view.WriteSnapshot(writer); err != nil {
 		return err
 	}
-	return visitExternalBodies(view, func(body registry.Body) error {
+	writeNothing := func() error {
+		_, err := writer.Write(nil)
+		return err
+	}
+	return visitExternalBodies(view, writeNothing, func(body registry.Body) error {
 		compressed, err := getBody(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
 		if err != nil {
 			return err
@@ -60,8 +65,11 @@ func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, vie
 	})
 }
 
-func visitExternalBodies(view *registry.View, visit func(registry.Body) error) error {
+func visitExternalBodies(view *registry.View, beforePage func() error, visit func(registry.Body) error) error {
 	for sequence := registry.Sequence(0); sequence < view.LastSequence(); {
+		if err := beforePage(); err != nil {
+			return err
+		}
 		bodies, lastSequence, err := view.ListExternalBodies(sequence)
 		if err != nil {
 			return err

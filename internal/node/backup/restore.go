@@ -203,7 +203,7 @@ func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view 
 	}
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(bodyWriterCount)
-	err = visitExternalBodies(view, func(body registry.Body) error {
+	err = visitExternalBodies(view, ctx.Err, func(body registry.Body) error {
 		compressed, err := r.readBody(stream)
 		if err != nil {
 			return err
