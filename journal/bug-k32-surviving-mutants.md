@@ -47,7 +47,7 @@ The groups are model-labelled, by inspection. 73 survivors, from the end of `eva
 |---|---|---|
 | Equivalent, or only work or memory | 139 | Caches, pruning of groups, a search that repeats needlessly, and overflow guards that the longest window of 2^40 ms cannot reach |
 | The order and time of a stream's reads | 20 | Rotation of queues, and the limits of an update. They can delay a change, or move a `STREAM_BEHIND`. |
-| Only after a storage error | 7 | The error of a slow search, of an iterator, or of a missing group. No test injects one there, and an ignored one could change an answer. |
+| Only after a storage error | 7 | The error of a slow search, of an iterator, or of a missing group. An ignored one could change an answer; see [read errors](#read-errors). |
 | The claims that a verdict names | 5 | Ties between spans, and a claim that is named twice |
 | The form of a gap's terms | 5 | The size at which terms are encoded, or gaps are merged and flagged as truncated |
 
@@ -56,4 +56,16 @@ The groups are model-labelled, by inspection. 73 survivors, from the end of `eva
 **Failed attempts.** A random test of a stream under a series' deadlines drew claims that the registry refuses, since a series claim must end at a recent
 checkpoint. Directed tests replaced it.
 
-**Not covered.** The planted bugs of [recovery](recovery.md) that random simulation misses, and `coverage.go`, `verdict.go` and the reader of a wallet's latest event.
+**Not covered.** The planted bugs of [recovery](recovery.md) that random simulation misses. Directed tests catch them.
+
+## Coverage and the latest event
+
+A second run mutated the conditions and statements of `coverage.go`, `verdict.go`, `match_query.go` and `wallet.go`. Of 142 mutants, 28 survived the package's tests.
+One made a verdict name an earlier event than the latest, and `TestVerdictNamesTheLatestEventOfAnyKind` kills it. By inspection, 21 change only the work, 5 remove a check for
+corrupt data, and one lets a claim on another wallet prove a true event.
+
+## Read errors
+
+`TestReadErrorNeverChangesAnAnswer` fails each disk read in turn, of a verdict, its gaps, its history and a resumed stream, for six kinds of wallet. Each of about 450 answers was
+`STORAGE_FAILURE` or unchanged, so it found no bug. It kills only 20 of 123 mutants that ignore one error check. The first error fails the database, so a later check usually reports it, and
+other checks guard errors that no disk read causes.

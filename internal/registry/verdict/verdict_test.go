@@ -292,3 +292,16 @@ func TestRemedyForALowAddressInADataWordIsNotAClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestVerdictNamesTheLatestEventOfAnyKind(t *testing.T) {
+	for _, terms := range [][]claim.Term{{modelTerms[0], modelTerms[2]}, {modelTerms[2], modelTerms[0]}} {
+		state := registrytest.New(t)
+		for _, term := range terms {
+			state.AddBlocks(1, ledgertest.NewEvent(term, registrytest.Borrower))
+		}
+		statement := state.NewClaim(0, 1)
+		statement.Filter = state.NewFilter(terms...)
+		state.Seal(statement)
+		require.EqualValues(t, 1, getVerdict(t, state, verdict.Policy{Filter: statement.Filter}).GetEvent().GetPosition().GetHeight())
+	}
+}
