@@ -23,5 +23,8 @@ in the last 2 s. The Go and TypeScript clients both do this. No timeout changed.
 
 **Tests.** `TestCallAfterNoQuorumWaitsForSilentReplicasOnlyOnce`, and "a call after NO_QUORUM waits for silent replicas only once" in TypeScript. Both failed before the fix.
 
+The TypeScript test then failed in one run of seven, by its random first replica. If a round ended on a silent replica, the client began the next one there, and waited 0.35 s more.
+It now skips that one too, unless all are silent. The test covers every first replica, in simulated time.
+
 **Open.** Each silent leader costs an election of about 0.43 s, so three in turn cost 1.3 s. Each silent replica that a client has yet to find costs it 0.35 to 0.5 s. Only
 shorter timeouts would lower these, and they would misjudge slow links. `TestKnownIssueThreeHostsThatFailInTurnDelayACall` shows the client's part on injected time.

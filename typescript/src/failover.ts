@@ -65,8 +65,10 @@ export class FailoverTransport implements Transport {
   async *#iterateAttempts(silenceMs: number, signal?: AbortSignal, lacksQuorum = () => false) {
     const triedServers = new Set<Server>();
     const skipSilentServers = (lastServer: Server) => {
-      for (const silent of lacksQuorum() ? this.#servers.listKnownSilent() : [])
-        if (silent !== lastServer) triedServers.add(silent);
+      const silentServers = lacksQuorum() ? this.#servers.listKnownSilent() : [];
+      // A round needs one server, even if all are silent.
+      for (const silent of silentServers)
+        if (silent !== lastServer || silentServers.length < this.#servers.size) triedServers.add(silent);
     };
     let wasSilent = false;
     for (let isRetry = false; ; isRetry = true) {

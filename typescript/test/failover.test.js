@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import {
@@ -13,6 +13,9 @@ import {
   StreamVerdictsResponseSchema,
   VerdictReason,
 } from "@wuyan-lending/bcr";
+import { installSimulatedTime } from "./simulated-time.js";
+
+beforeEach(installSimulatedTime);
 
 const sendSuccess = () => new Response(new Uint8Array(), { headers: { "Content-Type": "application/proto" } });
 const resetConnection = () => Promise.reject(new TypeError("connection reset"));
@@ -144,21 +147,23 @@ test("a call skips every silent replica without a timeout", async () => {
 });
 
 test("a call after NO_QUORUM waits for silent replicas only once", async () => {
-  const failurePenaltyMs = 2000;
-  const silentUrls = sevenUrls.slice(0, 3);
-  let refusalCount = 0;
-  let silentCallCount = 0;
-  const fetch = async (url, request) => {
-    const isProbe = url.endsWith("/readyz");
-    if (!silentUrls.some((silentUrl) => url.startsWith(silentUrl)))
-      return isProbe || ++refusalCount > 9 ? sendSuccess() : noQuorum();
-    if (!isProbe) silentCallCount++;
-    return withholdResponse(request);
-  };
-  const startTime = performance.now();
-  await new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 }).registry.getRegistry({});
-  const maxCallCount = 1 + Math.floor((performance.now() - startTime) / failurePenaltyMs);
-  assert.ok(silentCallCount <= maxCallCount, `${silentCallCount} calls to silent replicas, expected at most ${maxCallCount}`);
+  // The first of the three silent replicas is offset positions after the replica at which the call starts.
+  for (const offset of sevenUrls.keys()) {
+    let refusalCount = 0;
+    let silentCallCount = 0;
+    const fetch = async (url, request) => {
+      const isProbe = url.endsWith("/readyz");
+      if (!silentUrls.some((silentUrl) => url.startsWith(silentUrl)))
+        return isProbe || ++refusalCount > 9 ? sendSuccess() : noQuorum();
+      if (!isProbe) silentCallCount++;
+      return withholdResponse(request);
+    };
+    const client = new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 });
+    const firstSilentIndex = sevenUrls.indexOf(client.currentUrl) + offset;
+    const silentUrls = [0, 1, 2].map((index) => sevenUrls[(firstSilentIndex + index) % sevenUrls.length]);
+    await client.registry.getRegistry({});
+    assert.equal(silentCallCount, 1, `${silentCallCount} calls to silent replicas with offset ${offset}`);
+  }
 });
 
 test("a call reaches a distant majority past a near replica without a quorum", async () => {

@@ -7,6 +7,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Client, Reason, StreamVerdictsResponseSchema, VerdictKind, VerdictReason } from "@wuyan-lending/bcr";
+import { installSimulatedTime } from "./simulated-time.js";
 
 const wallets = [`0x${"1".repeat(40)}`];
 const clean = { wallets, cursor: 1n, kind: VerdictKind.CLEAN };
@@ -121,7 +122,8 @@ test("an aborted follower closes its stream, also after a garbage collection", {
 });
 
 /** Follows 5 streams whose first responses are delayed as if 10,000 wallets needed uploadMs on a link that all share. The first quickCount streams answer at once, and end. */
-async function followOverUplink(uploadMs, retryTimeoutMs, quickCount = 0) {
+async function followOverUplink(context, uploadMs, retryTimeoutMs, quickCount = 0) {
+  installSimulatedTime(context);
   const stepMs = 20;
   let uploadCount = 0;
   const fetch = async (_, { signal, body }) => {
@@ -150,10 +152,11 @@ async function followOverUplink(uploadMs, retryTimeoutMs, quickCount = 0) {
   await client.followVerdicts(book, { nowTimestamp: 0n }, options);
 }
 
-test("a follower starts on an uplink that cannot carry its requests in one timeout", () => followOverUplink(1000, 5000));
+test("a follower starts on an uplink that cannot carry its requests in one timeout", (context) =>
+  followOverUplink(context, 1000, 5000));
 
-test("queued streams fail if none gets a response", () =>
-  assert.rejects(followOverUplink(Infinity, 1000), { reason: Reason.UNAVAILABLE }));
+test("queued streams fail if none gets a response", (context) =>
+  assert.rejects(followOverUplink(context, Infinity, 1000), { reason: Reason.UNAVAILABLE }));
 
-test("a follower fails if the queue leaves its verdicts outdated", () =>
-  assert.rejects(followOverUplink(1000, 2000, 5), { reason: Reason.UNAVAILABLE }));
+test("a follower fails if the queue leaves its verdicts outdated", (context) =>
+  assert.rejects(followOverUplink(context, 1000, 2000, 5), { reason: Reason.UNAVAILABLE }));
