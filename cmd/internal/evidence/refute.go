@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,8 +19,18 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// findOmissions returns the verified omissions from stored that the first source to find any has proven. There are none if
-// a source finds none and the others fail. A source that is still searching at the timeout may yet find one, which is an error.
+var errNoOmission = errors.New("the source finds no omission")
+
+// isDeniedByAll reports whether each failure that err joins is errNoOmission or the refusal of another shard's source, and one is the former.
+func isDeniedByAll(err error) bool {
+	var joined interface{ Unwrap() []error }
+	return errors.Is(err, errNoOmission) && !(errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), func(failure error) bool {
+		return !errors.Is(failure, errNoOmission) && apierror.ReasonOf(failure) != apierror.FailedPrecondition
+	}))
+}
+
+// findOmissions returns the verified omissions from stored that the first source to find any has proven. There are none only
+// if every source of the claim's shard says so, because one that failed may be the only honest one.
 func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceClient, sources *client.SourceSet, stored *bcrv1.GetClaimResponse) ([]*bcrv1.EventProof, error) {
 	state, stateErr := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
@@ -30,23 +40,17 @@ func findOmissions(ctx context.Context, registry bcrv1connect.RegistryServiceCli
 	if err := cmp.Or(stateErr, identityErr, checkpointErr, scopeErr); err != nil {
 		return nil, err
 	}
-	var isDenied, hasTimedOut atomic.Bool
 	proofs, _, err := client.CallSourcesWithTimeout(ctx, sources, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
 		response, err := source.FindOmissions(ctx, request)
 		if err != nil {
-			// A repeat is canceled without a cause once its source has answered.
-			if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.Canceled) {
-				hasTimedOut.Store(true)
-			}
 			return nil, err
 		}
 		if len(response.GetProofs()) == 0 {
-			isDenied.Store(true)
-			return nil, errors.New("the source finds no omission")
+			return nil, errNoOmission
 		}
 		return response.GetProofs(), scope.VerifyOmissions(identity, checkpoint, stored.GetPositions(), response.GetProofs())
 	})
-	if err != nil && isDenied.Load() && !hasTimedOut.Load() && ctx.Err() == nil {
+	if isDeniedByAll(err) {
 		return nil, nil
 	}
 	return proofs, err

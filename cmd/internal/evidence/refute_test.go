@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,8 @@ func (s delayedSource) FindOmissions(ctx context.Context, _ *bcrv1.FindOmissions
 	return &bcrv1.FindOmissionsResponse{Proofs: s.proofs}, s.err
 }
 
+var errOtherShard = apierror.New(apierror.FailedPrecondition, "the scope belongs to another shard")
+
 func TestDenialOfOneSourceDoesNotEndTheSearchOfAnother(t *testing.T) {
 	chain, bundle := newBundle(t)
 	proofs := []*bcrv1.EventProof{bundle.GetOmission()}
@@ -63,7 +66,10 @@ func TestDenialOfOneSourceDoesNotEndTheSearchOfAnother(t *testing.T) {
 	}{
 		"slow proof":  {delayedSource{delay: 20 * time.Second, proofs: proofs}, 1, false},
 		"slow denial": {delayedSource{delay: 20 * time.Second}, 0, false},
-		"unreachable": {delayedSource{err: apierror.New(apierror.Unavailable, "connection refused")}, 0, false},
+		"unreachable": {delayedSource{err: apierror.New(apierror.Unavailable, "connection refused")}, 0, true},
+		"dropped":     {delayedSource{delay: time.Second, err: io.ErrUnexpectedEOF}, 0, true},
+		"behind":      {delayedSource{err: apierror.New(apierror.RangeNotCovered, "past the head")}, 0, true},
+		"other shard": {delayedSource{err: errOtherShard}, 0, false},
 		"timeout":     {delayedSource{delay: time.Hour, proofs: proofs}, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,4 +81,11 @@ func TestDenialOfOneSourceDoesNotEndTheSearchOfAnother(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSourcesOfOtherShardsDenyNoOmission(t *testing.T) {
+	chain, bundle := newBundle(t)
+	sources := client.NewSourceSet(delayedSource{err: errOtherShard}, delayedSource{err: errOtherShard})
+	_, err := evidence.Refute(t.Context(), bundleRegistry{chain: chain, bundle: bundle}, sources, bundle.GetClaimId(), common.Address{1})
+	require.ErrorIs(t, err, errOtherShard)
 }
