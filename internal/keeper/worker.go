@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -14,6 +15,9 @@ import (
 
 // standbyInterval is how long a backlog may make no progress before a keeper that lost a race for it attempts it again.
 const standbyInterval = time.Second
+
+// sourceLagTimeout is how long a worker may wait for its sources to reach a checkpoint while the keeper stays ready.
+const sourceLagTimeout = 10 * time.Second
 
 // worker claims either the tail or the gaps of one series, so that a long repair does not delay the tail. The goroutine
 // of handleSnapshots owns it, and lends minCommitIndex to one seal at a time.
@@ -27,6 +31,10 @@ type worker struct {
 
 	// minCommitIndex is that of the worker's latest seal or read. An older snapshot may list a claimed range.
 	minCommitIndex uint64
+	// awaitedSnapshot is that of the latest attempt if a source lacked its checkpoint, and otherwise nil.
+	awaitedSnapshot *snapshot
+	// lagStartTime is the end of the first such attempt since any other one, or zero.
+	lagStartTime time.Time
 }
 
 func (k *keeper) newWorkers(series *bcrv1.Series) []*worker {
@@ -105,6 +113,10 @@ func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
 			err = w.claimRanges(ctx, next)
 		}
 		isDone := err == nil
+		if w.recordSourceLag(next, err) {
+			_ = backoff.Sleep(ctx) // The loop condition checks ctx.
+			continue
+		}
 		if lost, isLost := errors.AsType[lostRaceError](err); isLost {
 			err = w.confirmLostRace(ctx, lost)
 		}
@@ -116,6 +128,28 @@ func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
 		}
 		_ = backoff.Sleep(ctx) // The loop condition checks ctx.
 	}
+}
+
+// recordSourceLag notes whether attempted failed because a source lacked its checkpoint, and reports whether that has lasted for
+// less than sourceLagTimeout.
+func (w *worker) recordSourceLag(attempted task, err error) (isWithinTimeout bool) {
+	if w.awaitedSnapshot = nil; len(attempted.ranges) == 0 {
+		return false
+	}
+	if !hasLaggingSource(err) {
+		w.lagStartTime = time.Time{}
+		return false
+	}
+	if w.awaitedSnapshot = attempted.state; w.lagStartTime.IsZero() {
+		w.lagStartTime = time.Now()
+	}
+	return time.Since(w.lagStartTime) < sourceLagTimeout
+}
+
+// hasLaggingSource reports whether err, or any of the sources' failures that it joins, has the reason RangeNotCovered.
+func hasLaggingSource(err error) bool {
+	var joined interface{ Unwrap() []error }
+	return apierror.ReasonOf(err) == apierror.RangeNotCovered || errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), hasLaggingSource)
 }
 
 // task is the ranges of one series that a worker has to claim.
@@ -131,6 +165,11 @@ func (w *worker) findTask(ctx context.Context, state *snapshot) (found task, err
 		if state, err = w.fetchSnapshot(ctx, nil); err != nil {
 			return task{}, err
 		}
+	}
+	// A source that stays behind never has the newest checkpoint, but reaches each earlier one.
+	if awaited := w.awaitedSnapshot; awaited != nil && awaited.GetRegistryEpoch() == state.GetRegistryEpoch() &&
+		awaited.GetUnfreezeEpoch() == state.GetUnfreezeEpoch() && awaited.checkpoint.AttestorEpoch == state.checkpoint.AttestorEpoch {
+		state = &snapshot{state.ListSeriesResponse, awaited.checkpoint}
 	}
 	w.minCommitIndex, found.state = state.GetCommitIndex(), state
 	for _, series := range state.GetSeries() {
