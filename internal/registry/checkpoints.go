@@ -64,6 +64,14 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 		return err
 	}
 	if latest := t.settings.checkpoint; latest != nil {
+		if chunk := extension.GetCommittedHeaderChunk(); len(chunk) > 0 && signed.Height < latest.Height && t.followsRules(4) {
+			if isPrefix, err := t.settings.source.IsPrefix(signed.Checkpoint, *latest, chunk); err != nil {
+				return err
+			} else if !isPrefix {
+				t.freezeRegistry()
+				return nil
+			}
+		}
 		proof, err := hexfield.ParseHashes("consistency_proof", extension.GetConsistencyProof())
 		if err != nil {
 			return err

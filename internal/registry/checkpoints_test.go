@@ -170,3 +170,28 @@ func TestLatestCheckpointThroughAHeightIsFoundAcrossEpochs(t *testing.T) {
 	_, err := state.View().FindCheckpointThrough(2, 8)
 	require.Equal(t, apierror.NotFound, apierror.ReasonOf(err))
 }
+
+func TestLowerCheckpointFreezesOnlyIfAHeaderChunkProvesAConflict(t *testing.T) {
+	state := newRegistryWithRules(t, 3)
+	const height = 15
+	submitWithChunk := func(signed ledger.SignedCheckpoint, headerHeight, checkpointHeight uint64) registry.Result {
+		chunk, err := state.Chain.Source.BuildHeaderChunk(state.Chain, []ledger.Header{state.Chain.Header(headerHeight)}, checkpointHeight)
+		require.NoError(t, err)
+		return state.Apply(registry.EncodeCheckpointWithChunk(signed, nil, chunk))
+	}
+	requireRefusal(t, apierror.CheckpointMismatch, submitWithChunk(state.SignFork(height), height, 20))
+	state.RulesVersion = 4
+	for honestHeight := state.Chain.Source.FirstHeight; honestHeight < 20; honestHeight++ {
+		submitWithChunk(state.Chain.SignCheckpoint(honestHeight), honestHeight, 20)
+	}
+	requireRefusal(t, apierror.InvalidProof, submitWithChunk(state.Chain.SignCheckpoint(height), height-1, 20))
+	requireRefusal(t, apierror.InvalidProof, submitWithChunk(state.SignFork(height), height, 19))
+	unsigned := state.SignFork(height)
+	unsigned.Attestations = unsigned.Attestations[:1]
+	requireRefusal(t, apierror.TooFewAttestors, submitWithChunk(unsigned, height, 20))
+	require.False(t, state.View().IsFrozen())
+
+	require.True(t, submitWithChunk(state.SignFork(height), height, 20).Frozen)
+	state.Unfreeze(20)
+	require.Equal(t, state.Chain.Attestors.Epoch, state.View().GetRegistry().GetUnfreezeEpoch())
+}

@@ -130,7 +130,14 @@ func EncodeWatermark(watermark *claim.Watermark) []byte {
 
 // EncodeCheckpoint returns the command that commits a checkpoint.
 func EncodeCheckpoint(signed ledger.SignedCheckpoint, consistencyProof []common.Hash) []byte {
-	extension := &registrypb.CheckpointExtension{Checkpoint: signed.ToProto(), ConsistencyProof: hexfield.FormatHashes(consistencyProof)}
+	return EncodeCheckpointWithChunk(signed, consistencyProof, nil)
+}
+
+// EncodeCheckpointWithChunk is EncodeCheckpoint with the committed_header_chunk of a bcrv1.SubmitCheckpointRequest.
+func EncodeCheckpointWithChunk(signed ledger.SignedCheckpoint, consistencyProof []common.Hash, committedHeaderChunk []byte) []byte {
+	extension := &registrypb.CheckpointExtension{
+		Checkpoint: signed.ToProto(), ConsistencyProof: hexfield.FormatHashes(consistencyProof), CommittedHeaderChunk: committedHeaderChunk,
+	}
 	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Checkpoint{Checkpoint: extension}})
 }
 

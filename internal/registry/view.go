@@ -152,6 +152,7 @@ func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
 		ClaimCount:         uint64(v.counters.LastSequence),
 		OpenClaimCount:     v.counters.OpenClaimCount,
 		DesignatedAccounts: stored.GetDesignatedAccounts(),
+		UnfreezeEpoch:      v.UnfreezeEpoch(),
 	}
 	seriesWatermarks := v.settings.listWatermarks(true)
 	for i, watcher := range stored.GetSweep().GetWatchers() {

@@ -19,7 +19,7 @@ func (s *Source) CheckAttested(height uint64) error {
 }
 
 // FindConflict is attestor.Collector.FindConflict with the current attestors.
-func (s *Source) FindConflict(ctx context.Context, checkpoint ledger.Checkpoint) (_ *ledger.SignedCheckpoint, signedHeight uint64) {
+func (s *Source) FindConflict(ctx context.Context, checkpoint ledger.Checkpoint) (_ *ledger.SignedCheckpoint, lowerHeights []uint64) {
 	return s.collector.FindConflict(ctx, s.GetAttestors(), checkpoint)
 }
 

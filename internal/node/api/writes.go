@@ -93,7 +93,7 @@ func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitChec
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeCheckpoint(checkpoint, proof)))
+	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeCheckpointWithChunk(checkpoint, proof, request.GetCommittedHeaderChunk())))
 	if err != nil {
 		return nil, err
 	}

@@ -804,8 +804,10 @@ type CheckpointExtension struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint       *v1.SignedCheckpoint   `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	ConsistencyProof []string               `protobuf:"bytes,2,rep,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See bcr.v1.SubmitCheckpointRequest. Rules versions below 4 ignore it.
+	CommittedHeaderChunk []byte `protobuf:"bytes,3,opt,name=committed_header_chunk,json=committedHeaderChunk,proto3" json:"committed_header_chunk,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CheckpointExtension) Reset() {
@@ -848,6 +850,13 @@ func (x *CheckpointExtension) GetCheckpoint() *v1.SignedCheckpoint {
 func (x *CheckpointExtension) GetConsistencyProof() []string {
 	if x != nil {
 		return x.ConsistencyProof
+	}
+	return nil
+}
+
+func (x *CheckpointExtension) GetCommittedHeaderChunk() []byte {
+	if x != nil {
+		return x.CommittedHeaderChunk
 	}
 	return nil
 }
@@ -1067,12 +1076,13 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\bOmission\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12(\n" +
 	"\x05proof\x18\x02 \x01(\v2\x12.bcr.v1.EventProofR\x05proof\x12\x14\n" +
-	"\x05payee\x18\x03 \x01(\fR\x05payee\"|\n" +
+	"\x05payee\x18\x03 \x01(\fR\x05payee\"\xb2\x01\n" +
 	"\x13CheckpointExtension\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x03(\tR\x10consistencyProof\"l\n" +
+	"\x11consistency_proof\x18\x02 \x03(\tR\x10consistencyProof\x124\n" +
+	"\x16committed_header_chunk\x18\x03 \x01(\fR\x14committedHeaderChunk\"l\n" +
 	"\bConflict\x12.\n" +
 	"\x05first\x18\x01 \x01(\v2\x18.bcr.v1.SignedCheckpointR\x05first\x120\n" +
 	"\x06second\x18\x02 \x01(\v2\x18.bcr.v1.SignedCheckpointR\x06second\"g\n" +

@@ -9,9 +9,9 @@ import (
 )
 
 // FindConflict returns a checkpoint of another chain that the threshold of set signs at the height of checkpoint, or
-// nil. It does not depend on the log, which may be of either chain. Without a conflict, signedHeight is the highest height through
-// that of checkpoint which the threshold has reached, or that of checkpoint if too few answer.
-func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, checkpoint ledger.Checkpoint) (_ *ledger.SignedCheckpoint, signedHeight uint64) {
+// nil. It does not depend on the log, which may be of either chain. Without a conflict, lowerHeights has in descending order each head below
+// checkpoint that a threshold of the attestors which do not sign checkpoint has reached. Any of those heads may be of a false chain.
+func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, checkpoint ledger.Checkpoint) (_ *ledger.SignedCheckpoint, lowerHeights []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, signTimeout)
 	defer cancel()
 	checkpoint.AttestorEpoch = set.Epoch
@@ -27,7 +27,7 @@ func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, che
 	for range c.Signers {
 		result := <-results
 		other := result.signed.Checkpoint
-		if result.err != nil || other.Height > checkpoint.Height {
+		if result.err != nil || other.Height > checkpoint.Height || other == checkpoint {
 			continue
 		}
 		for _, attestation := range result.signed.Attestations {
@@ -38,12 +38,12 @@ func (c Collector) FindConflict(ctx context.Context, set ledger.AttestorSet, che
 			}
 		}
 		conflicting := ledger.SignedCheckpoint{Checkpoint: other, Attestations: attestations[other]}
-		if other.Height == checkpoint.Height && other != checkpoint && set.VerifyCheckpoint(checkpoint.SourceID, conflicting) == nil {
-			return &conflicting, other.Height
+		if other.Height == checkpoint.Height && set.VerifyCheckpoint(checkpoint.SourceID, conflicting) == nil {
+			return &conflicting, nil
 		}
 	}
-	if heights := slices.Sorted(maps.Values(heightsByKey)); len(heights) >= set.Threshold {
-		return nil, heights[len(heights)-set.Threshold]
-	}
-	return nil, checkpoint.Height
+	heights := slices.Sorted(maps.Values(heightsByKey))
+	slices.Reverse(heights)
+	heights = slices.Compact(heights[min(set.Threshold-1, len(heights)):])
+	return nil, slices.DeleteFunc(heights, func(height uint64) bool { return height == checkpoint.Height })
 }

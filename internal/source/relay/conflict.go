@@ -38,17 +38,37 @@ func reportConflict(ctx context.Context, origin *source.Source, registry Registr
 	if err := cmp.Or(err, origin.Headers.Source().CheckID(committed.SourceID)); err != nil {
 		return err
 	}
-	conflicting, signedHeight := origin.FindConflict(ctx, committed)
+	conflicting, lowerHeights := origin.FindConflict(ctx, committed)
+	var chunk []byte
 	// The attestors cannot sign the committed height while the true chain is shorter than a false one.
-	if conflicting == nil && signedHeight < committed.Height {
-		if conflicting, err = findEarlierConflict(ctx, origin, registry, committed.AttestorEpoch, signedHeight); err != nil {
-			return err
+	for i := 0; i < len(lowerHeights) && conflicting == nil && err == nil; i++ {
+		if conflicting, err = findEarlierConflict(ctx, origin, registry, committed.AttestorEpoch, lowerHeights[i]); conflicting == nil && err == nil {
+			conflicting, chunk, err = findUncommittedConflict(ctx, origin, committed, lowerHeights[i])
 		}
 	}
-	if conflicting != nil {
-		_, err = registry.SubmitCheckpoint(ctx, &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto()})
+	if conflicting != nil && err == nil {
+		_, err = registry.SubmitCheckpoint(ctx, &bcrv1.SubmitCheckpointRequest{Checkpoint: conflicting.ToProto(), CommittedHeaderChunk: chunk})
 	}
 	return err
+}
+
+// findUncommittedConflict compares the attestors with the chain of committed at a lower height, where the registry may have no
+// checkpoint. chunk proves that chain's header. It finds nothing unless the source's header log leads to committed.
+func findUncommittedConflict(ctx context.Context, origin *source.Source, committed ledger.Checkpoint, height uint64) (_ *ledger.SignedCheckpoint, chunk []byte, _ error) {
+	if origin.Headers.NextHeight() <= committed.Height {
+		return nil, nil, nil
+	}
+	if reproduced, err := origin.Headers.BuildCheckpoint(committed.AttestorEpoch, committed.Height); err != nil || reproduced != committed {
+		return nil, nil, err
+	}
+	lower, checkpointErr := origin.Headers.BuildCheckpoint(committed.AttestorEpoch, height)
+	headers, headersErr := origin.Headers.ReadHeaders(height, height)
+	if err := cmp.Or(checkpointErr, headersErr); err != nil {
+		return nil, nil, err
+	}
+	conflicting, _ := origin.FindConflict(ctx, lower)
+	chunk, err := origin.Headers.Source().BuildHeaderChunk(origin.Headers, headers, committed.Height)
+	return conflicting, chunk, err
 }
 
 // findEarlierConflict compares the attestors with the latest committed checkpoint through attestorEpoch and height.

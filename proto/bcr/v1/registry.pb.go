@@ -947,8 +947,11 @@ type SubmitCheckpointRequest struct {
 	Checkpoint *SignedCheckpoint      `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// RFC 6962 proof from the latest committed checkpoint; empty for the first checkpoint.
 	ConsistencyProof []string `protobuf:"bytes,2,rep,name=consistency_proof,json=consistencyProof,proto3" json:"consistency_proof,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a checkpoint below the latest committed one: the chunk of the one header at its height, under that latest checkpoint.
+	// The registry freezes if the chunk shows that the two are of different chains.
+	CommittedHeaderChunk []byte `protobuf:"bytes,3,opt,name=committed_header_chunk,json=committedHeaderChunk,proto3" json:"committed_header_chunk,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SubmitCheckpointRequest) Reset() {
@@ -991,6 +994,13 @@ func (x *SubmitCheckpointRequest) GetCheckpoint() *SignedCheckpoint {
 func (x *SubmitCheckpointRequest) GetConsistencyProof() []string {
 	if x != nil {
 		return x.ConsistencyProof
+	}
+	return nil
+}
+
+func (x *SubmitCheckpointRequest) GetCommittedHeaderChunk() []byte {
+	if x != nil {
+		return x.CommittedHeaderChunk
 	}
 	return nil
 }
@@ -1355,6 +1365,8 @@ type GetRegistryResponse struct {
 	ClaimCount         uint64              `protobuf:"varint,11,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
 	OpenClaimCount     uint64              `protobuf:"varint,12,opt,name=open_claim_count,json=openClaimCount,proto3" json:"open_claim_count,omitempty"`
 	DesignatedAccounts *DesignatedAccounts `protobuf:"bytes,13,opt,name=designated_accounts,json=designatedAccounts,proto3" json:"designated_accounts,omitempty"`
+	// The attestor epoch that the latest unfreeze started, or 0.
+	UnfreezeEpoch uint64 `protobuf:"varint,14,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
 	// The bare name of a built-in policy means its newest version that is not after this date, as YYYY-MM-DD.
 	PolicyDate    string `protobuf:"bytes,20,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1480,6 +1492,13 @@ func (x *GetRegistryResponse) GetDesignatedAccounts() *DesignatedAccounts {
 		return x.DesignatedAccounts
 	}
 	return nil
+}
+
+func (x *GetRegistryResponse) GetUnfreezeEpoch() uint64 {
+	if x != nil {
+		return x.UnfreezeEpoch
+	}
+	return 0
 }
 
 func (x *GetRegistryResponse) GetPolicyDate() string {
@@ -4684,12 +4703,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\twatermark\x18\x01 \x01(\v2\x11.bcr.v1.WatermarkR\twatermark\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\tR\tsignature\"8\n" +
 	"\x13ReportSweepResponse\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"\x80\x01\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"\xb6\x01\n" +
 	"\x17SubmitCheckpointRequest\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +
 	"checkpoint\x12+\n" +
-	"\x11consistency_proof\x18\x02 \x03(\tR\x10consistencyProof\"U\n" +
+	"\x11consistency_proof\x18\x02 \x03(\tR\x10consistencyProof\x124\n" +
+	"\x16committed_header_chunk\x18\x03 \x01(\fR\x14committedHeaderChunk\"U\n" +
 	"\x18SubmitCheckpointResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\"y\n" +
@@ -4707,7 +4727,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fWatcherProgress\x12\x18\n" +
 	"\awatcher\x18\x01 \x01(\tR\awatcher\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12.\n" +
-	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\xed\x04\n" +
+	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\x94\x05\n" +
 	"\x13GetRegistryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\tR\n" +
@@ -4726,7 +4746,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vclaim_count\x18\v \x01(\x04R\n" +
 	"claimCount\x12(\n" +
 	"\x10open_claim_count\x18\f \x01(\x04R\x0eopenClaimCount\x12K\n" +
-	"\x13designated_accounts\x18\r \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12\x1f\n" +
+	"\x13designated_accounts\x18\r \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12%\n" +
+	"\x0eunfreeze_epoch\x18\x0e \x01(\x04R\runfreezeEpoch\x12\x1f\n" +
 	"\vpolicy_date\x18\x14 \x01(\tR\n" +
 	"policyDate\"\xa3\x01\n" +
 	"\x11ListSeriesRequest\x125\n" +
