@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
@@ -39,7 +40,7 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 		if *bound == b.Checkpoint || epoch == bound.AttestorEpoch && b.Checkpoint.Height < writer.NextHeight() {
 			return nil
 		}
-		if isSameChain, err = b.compareCheckpoint(ctx, *bound); err != nil {
+		if isSameChain, err = b.compareCheckpoint(ctx, *bound); err != nil && !b.isObsoleteAfterUnfreeze(ctx, *bound) {
 			return fmt.Errorf("compare checkpoint %d with the index's checkpoint %d: %w", b.Checkpoint.Height, bound.Height, err)
 		}
 	}
@@ -54,6 +55,16 @@ func (b *AttestedBlocks) bindCheckpoint(ctx context.Context, writer *index.Write
 		return err
 	}
 	return writer.SetCheckpoint(b.Checkpoint, b.attestors)
+}
+
+// isObsoleteAfterUnfreeze reports whether bound is above b.Checkpoint, and an unfreeze lies between their epochs. Perhaps no
+// source ever proves such an index false, and it would need a rebuild to pass claims even if it were true.
+func (b *AttestedBlocks) isObsoleteAfterUnfreeze(ctx context.Context, bound ledger.Checkpoint) bool {
+	if bound.Height <= b.Checkpoint.Height {
+		return false
+	}
+	registry, err := b.upstream.readRegistry(ctx)
+	return err == nil && bound.AttestorEpoch < registry.GetUnfreezeEpoch() && registry.GetUnfreezeEpoch() <= b.Checkpoint.AttestorEpoch
 }
 
 // bindFirstCheckpoint binds an index that has blocks but no checkpoint. Its segments are verified, unless the registry shows
@@ -137,13 +148,41 @@ func (b *AttestedBlocks) compareCheckpoint(ctx context.Context, other ledger.Che
 	if other.Height > b.Checkpoint.Height { // Perhaps no source has that height, so the call gets no retries.
 		lower, higher = b.Checkpoint, &AttestedBlocks{upstream: b.upstream, Checkpoint: other}
 	}
-	isSameChain, _, err = callWithRetries(ctx, higher, 0, func(ctx context.Context, source client.Source) (bool, error) {
+	unlinked := new(UnlinkedError)
+	isSameChain, _, unlinked.error = callWithRetries(ctx, higher, 0, func(ctx context.Context, source client.Source) (bool, error) {
 		request := &bcrv1.GetHeadersRequest{FromHeight: lower.Height, ThroughHeight: lower.Height, CheckpointHeight: higher.Checkpoint.Height}
 		response, err := source.GetHeaders(ctx, request)
 		if err != nil {
 			return false, err
 		}
-		return b.upstream.Source.IsPrefix(lower, higher.Checkpoint, response.GetChunk())
+		isPrefix, err := b.upstream.Source.IsPrefix(lower, higher.Checkpoint, response.GetChunk())
+		if err != nil {
+			unlinked.invalidProofs.Store(newSourceKey(source), true)
+		}
+		return isPrefix, err
 	})
-	return isSameChain, err
+	if unlinked.error != nil {
+		return false, unlinked
+	}
+	return isSameChain, nil
 }
+
+// UnlinkedError means that no source has proven whether two checkpoints are of one chain. It wraps the sources' failures.
+type UnlinkedError struct {
+	error
+	// invalidProofs is a set of sourceKey.
+	invalidProofs sync.Map
+}
+
+func (e *UnlinkedError) Unwrap() error { return e.error }
+
+// HasInvalidProof reports whether source sent an invalid proof, as it does if its chain is not that of the higher checkpoint.
+func (e *UnlinkedError) HasInvalidProof(source client.Source) bool {
+	_, isInvalid := e.invalidProofs.Load(newSourceKey(source))
+	return isInvalid
+}
+
+// sourceKey identifies a source in every client.SourceSet of the same clients.
+type sourceKey struct{ name, url string }
+
+func newSourceKey(source client.Source) sourceKey { return sourceKey{source.Name, source.URL} }

@@ -217,3 +217,24 @@ func TestFirstCheckpointIsNotStoredUntilTheSuspensionHasEnded(t *testing.T) {
 	require.NotNil(t, writer.GetCheckpoint())
 	require.NoError(t, countThrough(t, directory, chain.Head()))
 }
+
+func TestLongerForkIsRebuiltAtOnceOnlyAfterAnUnfreeze(t *testing.T) {
+	for _, unfreezeEpoch := range []uint64{0, 1, 2} {
+		chain, fork := newForkedChains()
+		fork.AddBlock()
+		writer, source := buildIndex(t, fork, t.TempDir(), index.Shard{}), &fakeSource{chain: chain}
+		chain.Attestors.Epoch = 2
+		follower := &Follower{Upstream: newUpstream(source), Writer: writer}
+		follower.Upstream.GetRegistry = func(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+			return &bcrv1.GetRegistryResponse{UnfreezeEpoch: unfreezeEpoch}, nil
+		}
+		err := follower.catchUp(t.Context(), client.Source{SourceServiceClient: source})
+		if unfreezeEpoch < chain.Attestors.Epoch { // After a rotation, the source may only be behind the index.
+			require.ErrorContains(t, err, "the source is behind")
+			require.EqualValues(t, 172, writer.NextHeight())
+			continue
+		}
+		require.NoError(t, err)
+		requireEventOfBlock170(t, chain, writer.Reader)
+	}
+}
