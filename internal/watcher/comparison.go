@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -27,6 +29,8 @@ const (
 	// of the sources accumulates pairs.
 	pairRetryAgeDivisor    = 4
 	comparisonCacheEntries = 1024
+	// sourceLagTimeout is how long comparisons may await a source, without any success, while the watcher stays ready.
+	sourceLagTimeout = 10 * time.Second
 )
 
 var errComparisonPending = apierror.New(apierror.RangeNotCovered, "the index's checkpoint is still being compared with the registry's")
@@ -40,6 +44,8 @@ type comparisonKey struct {
 // chainComparison compares the checkpoint of an index with the registry's. committed, commonHeight and err are valid once done is closed.
 type chainComparison struct {
 	comparisonKey
+	// countedIndex is the index whose count started the first attempt.
+	countedIndex *namedIndex
 	// firstStartTime is the startTime of the first attempt with the same pair of checkpoints.
 	firstStartTime, startTime time.Time
 	done                      chan struct{}
@@ -85,22 +91,23 @@ func (c *chainComparison) needsRepeat(height uint64) bool {
 	return c.hasFailed(height) && height <= c.indexed.Height && (c.err == nil || time.Since(c.startTime) >= comparisonRetryInterval)
 }
 
-// isAwaitingSource reports whether c has ended only because a source lacked the higher checkpoint of its pair, or none answered.
-// An invalid proof does not settle the pair while another source is behind, because its sender may be on a fork.
-func (c *chainComparison) isAwaitingSource() bool {
-	if !c.isDone() || c.err == nil || c.committed == nil {
+// isAwaitingSource reports whether c has ended without a result, and source may yet supply one. An invalid proof settles
+// the pair only for its sender, which may be on a fork.
+func (c *chainComparison) isAwaitingSource(source client.Source) bool {
+	if !c.isDone() {
 		return false
 	}
-	reason := apierror.ReasonOf(c.err)
-	return reason != apierror.CheckpointMismatch && (reason != apierror.InvalidProof || hasLaggingSource(c.err))
+	unlinked, isUnlinked := errors.AsType[*remote.UnlinkedError](c.err)
+	return isUnlinked && !unlinked.HasInvalidProof(source)
 }
 
-// hasLaggingSource reports whether any of the sources' failures that err joins has the reason RangeNotCovered.
-func hasLaggingSource(err error) bool {
-	var joined interface{ Unwrap() []error }
-	return errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), func(failure error) bool {
-		return apierror.ReasonOf(failure) == apierror.RangeNotCovered
-	})
+// isSupersededBy reports whether the index was replaced between the counts of c and of later. No source may ever reach the pair of c.
+func (c *chainComparison) isSupersededBy(later *chainComparison) bool {
+	return cmp.Or(cmp.Compare(later.indexed.AttestorEpoch, c.indexed.AttestorEpoch), cmp.Compare(c.indexed.Height, later.indexed.Height)) > 0
+}
+
+func (w *Watcher) isAwaitingAnySource(ended *chainComparison) bool {
+	return slices.ContainsFunc(w.comparisonSources.ListSources(), ended.isAwaitingSource)
 }
 
 // waitUntil returns at deadline, or as soon as c is done.
@@ -133,7 +140,7 @@ func (w *Watcher) startComparison(ctx context.Context, source *namedIndex, key c
 		return cached
 	}
 	now := time.Now()
-	started := &chainComparison{comparisonKey: key, firstStartTime: now, startTime: now, done: make(chan struct{})}
+	started := &chainComparison{comparisonKey: key, countedIndex: source, firstStartTime: now, startTime: now, done: make(chan struct{})}
 	shared.comparisons.Add(key, started, 1)
 	go func() {
 		defer close(started.done)
@@ -155,16 +162,20 @@ func (w *Watcher) repeatComparison(ctx context.Context, earlier *chainComparison
 		earlier = earlier.successor
 	}
 	delay := comparisonRetryInterval + earlier.startTime.Sub(earlier.firstStartTime)/pairRetryAgeDivisor
-	if !earlier.isAwaitingSource() || time.Since(earlier.startTime) < delay {
+	if time.Since(earlier.startTime) < delay || !w.isAwaitingAnySource(earlier) {
 		return earlier
 	}
 	started := &chainComparison{
-		comparisonKey: earlier.comparisonKey, firstStartTime: earlier.firstStartTime, startTime: time.Now(), done: make(chan struct{}), committed: earlier.committed,
+		comparisonKey: earlier.comparisonKey, countedIndex: earlier.countedIndex, committed: earlier.committed,
+		firstStartTime: earlier.firstStartTime, startTime: time.Now(), done: make(chan struct{}),
 	}
 	earlier.successor = started
 	go func() {
 		defer close(started.done)
-		started.commonHeight, started.err = w.findCommonHeight(ctx, started)
+		// A failure is not recorded, because it would replace that of a newer pair.
+		if started.commonHeight, started.err = w.findCommonHeight(ctx, started); started.err == nil {
+			started.countedIndex.recordComparison(started)
+		}
 	}()
 	return started
 }
@@ -196,6 +207,7 @@ func (w *Watcher) findCommonHeight(ctx context.Context, pair *chainComparison) (
 // recordComparison keeps an ended comparison for checkCheckpoint, unless an outage was the cause of its failure.
 func (n *namedIndex) recordComparison(ended *chainComparison) {
 	if ended.err == nil {
+		n.firstFailureTime.Store(nil)
 		if failed := n.failedComparison.Load(); failed != nil && failed.indexed == ended.indexed {
 			n.failedComparison.CompareAndSwap(failed, nil)
 		}
@@ -203,20 +215,29 @@ func (n *namedIndex) recordComparison(ended *chainComparison) {
 	}
 	switch apierror.ReasonOf(ended.err) {
 	case apierror.CheckpointMismatch, apierror.InvalidProof, apierror.RangeNotCovered:
+		n.firstFailureTime.CompareAndSwap(nil, new(time.Now()))
 		n.failedComparison.Store(ended)
 	default:
 	}
 }
 
-// checkCheckpoint returns an error if the checkpoint of a count in n is known to prevent it from passing claims.
-func (n *namedIndex) checkCheckpoint(indexed *ledger.Checkpoint, isRequired bool) error {
+// checkCheckpoint returns an error if the checkpoint of a count in probed is known to prevent it from passing claims. A lagging
+// source fails the newest comparison at all times, so that counts only once none has succeeded for sourceLagTimeout.
+func (w *Watcher) checkCheckpoint(ctx context.Context, probed *namedIndex, indexed *ledger.Checkpoint, isRequired bool) error {
 	if indexed == nil && isRequired {
 		return remote.ErrNoCheckpoint
 	}
-	if failed := n.failedComparison.Load(); failed != nil && indexed != nil && failed.indexed == *indexed {
-		return failed.err
+	failed := probed.failedComparison.Load()
+	if failed == nil || indexed == nil || failed.indexed != *indexed {
+		return nil
 	}
-	return nil
+	if <-failed.done; w.isAwaitingAnySource(failed) {
+		w.repeatComparison(context.WithoutCancel(ctx), failed) // No claim repeats it once all have passed with earlier pairs.
+		if failureTime := probed.firstFailureTime.Load(); failureTime == nil || time.Since(*failureTime) < sourceLagTimeout {
+			return nil
+		}
+	}
+	return failed.err
 }
 
 // addComparison notes that source has counted exactly the members of sealed, in blocks that lead to indexed.
@@ -240,14 +261,15 @@ func (c *checker) addComparison(ctx context.Context, result *checkResult, source
 }
 
 // waitForComparison sets r.isComplete if the comparison of r, or that of an earlier exact count of sealed, succeeds within
-// timeout of its start. The earlier one is kept, because the index's checkpoint may change faster than a comparison ends, or
+// timeout of its start. Earlier ones are kept, because the index's checkpoint may change faster than a comparison ends, or
 // than a source follows.
 func (c *checker) waitForComparison(ctx context.Context, r *checkResult, sealed *sealedClaim, timeout time.Duration) {
 	if r.isComplete || r.comparison == nil || r.surplus > 0 {
 		return
 	}
 	height := sealed.ThroughHeight
-	if r.isComplete = sealed.comparison.checkHeight(height) == nil; r.isComplete {
+	isProven := func(earlier *chainComparison) bool { return earlier.checkHeight(height) == nil }
+	if r.isComplete = slices.ContainsFunc(sealed.comparisons, isProven); r.isComplete {
 		return
 	}
 	r.comparison.waitUntil(r.comparison.startTime.Add(timeout))
@@ -255,13 +277,18 @@ func (c *checker) waitForComparison(ctx context.Context, r *checkResult, sealed 
 	if r.isComplete = err == nil; r.isComplete {
 		return
 	}
-	switch r.err = err; {
-	case sealed.comparison == nil:
-		sealed.comparison = r.comparison
-	case !sealed.comparison.hasFailed(height):
-	case sealed.comparison.isAwaitingSource():
-		r.err, sealed.comparison = sealed.comparison.checkHeight(height), c.watcher.repeatComparison(ctx, sealed.comparison)
-	default:
-		r.err, sealed.comparison = sealed.comparison.checkHeight(height), r.comparison
+	r.err = err
+	sources := c.watcher.comparisonSources.ListSources()
+	retained := slices.Repeat([]*chainComparison{r.comparison}, max(len(sources), 1)) // Copies of sealed share the previous slice.
+	for i, earlier := range sealed.comparisons {
+		if !earlier.hasFailed(height) {
+			retained[i] = earlier
+			continue
+		}
+		r.err = earlier.checkHeight(height)
+		if i < len(sources) && earlier.isAwaitingSource(sources[i]) && !earlier.isSupersededBy(r.comparison) {
+			retained[i] = c.watcher.repeatComparison(ctx, earlier)
+		}
 	}
+	sealed.comparisons = retained
 }

@@ -175,3 +175,83 @@ func TestWatermarkAdvancesWithAForkedSourceBeforeALaggingOne(t *testing.T) {
 		require.EqualValues(f, 1, readLocked(f.registry, &f.registry.watermark))
 	})
 }
+
+// advanceWithLaggingSource moves the index by one block every 2 s, two blocks ahead of f.source, and calls afterBlock after each.
+func (f *fixture) advanceWithLaggingSource(blockCount uint64, afterBlock func()) {
+	for range blockCount {
+		f.source.headerHeight.Add(1)
+		f.index.checkpoint.Store(new(f.chain.SignCheckpoint(f.source.headerHeight.Load() + 2).Checkpoint))
+		time.Sleep(2 * time.Second)
+		afterBlock()
+	}
+}
+
+func (f *fixture) addEmptyBlocks(blockCount int) {
+	for range blockCount {
+		f.chain.AddBlock()
+	}
+}
+
+func TestWatermarkAdvancesWithALaggingSourceOnceAForkedIndexIsReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		forkHeight     int
+		hasStuckSource bool
+	}{"stuck source": {headHeight + 1, true}, "longer fork": {headHeight + 100, false}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.addEmptyBlocks(20)
+				if test.hasStuckSource {
+					stuck := &fakeSource{chain: f.chain}
+					stuck.headerHeight.Store(headHeight)
+					f.config.Sources = append(f.config.Sources, stuck)
+				}
+				f.source.headerHeight.Store(headHeight + 1)
+				f.index.checkpoint.Store(new(newEmptyFork(test.forkHeight).SignCheckpoint(uint64(test.forkHeight)).Checkpoint))
+				f.sealClaim(statusOpen, 1)
+				f.startWatcher()
+				f.requireOutcome(0)
+				f.advanceWithLaggingSource(10, func() {})
+				require.EqualValues(f, 1, readLocked(f.registry, &f.registry.watermark))
+			})
+		})
+	}
+}
+
+func TestWatcherIsReadyWithALaggingSourceButNotWithAStuckOne(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		checkReady := func() error { return errors.Join(watcher.CheckReady(f.Context(), 0, f.started)) }
+		f.addEmptyBlocks(30)
+		f.source.headerHeight.Store(headHeight)
+		f.startWatcher()
+		f.advanceWithLaggingSource(20, func() {
+			require.NoError(f, checkReady())
+			f.sealClaim(statusOpen, 1)
+		})
+		require.Greater(f, readLocked(f.registry, &f.registry.watermark), uint64(10))
+		time.Sleep(20 * time.Second)
+		require.ErrorContains(f, checkReady(), "no source links")
+		f.source.headerHeight.Store(0)
+		f.requireOutcome(20)
+		require.NoError(f, checkReady())
+	})
+}
+
+func TestReadinessRepeatsAComparisonThatNoClaimNeedsAnyMore(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.addEmptyBlocks(3)
+		f.source.headerHeight.Store(headHeight)
+		f.index.checkpoint.Store(new(f.chain.SignCheckpoint(headHeight + 1).Checkpoint))
+		f.sealClaim(statusOpen, 1)
+		f.startWatcher()
+		f.requireOutcome(0)
+		f.index.checkpoint.Store(new(f.chain.SignCheckpoint(headHeight + 3).Checkpoint))
+		f.requireOutcome(0)
+		f.source.headerHeight.Store(headHeight + 1)
+		f.requireOutcome(1)
+		f.source.headerHeight.Store(0)
+		time.Sleep(time.Minute)
+		_, _ = watcher.CheckReady(f.Context(), 0, f.started) // It starts the comparison in the background.
+		time.Sleep(time.Second)
+		require.NoError(f, errors.Join(watcher.CheckReady(f.Context(), 0, f.started)))
+	})
+}

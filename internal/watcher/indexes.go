@@ -48,6 +48,8 @@ type namedIndex struct {
 	isPaused atomic.Bool
 	// failedComparison is the latest one that found no link from the index's checkpoint to the registry's, or nil.
 	failedComparison atomic.Pointer[chainComparison]
+	// firstFailureTime is the time of the first such failure since any comparison succeeded, or nil.
+	firstFailureTime atomic.Pointer[time.Time]
 }
 
 // isSkipped reports whether the index is paused, unless no other index can replace it.

@@ -36,8 +36,9 @@ type sealedClaim struct {
 	isAssigned bool
 	// split is set once the watcher has begun to read the blocks in which the claim begins or ends.
 	split *splitCount
-	// comparison is that of the checkpoint of an earlier count that equaled the member count, or nil.
-	comparison *chainComparison
+	// comparisons is nil, or has for each source the comparison of an earlier exact count that the source may yet prove. So a
+	// source that is stuck does not keep the claim at a pair that another one has rejected.
+	comparisons []*chainComparison
 }
 
 func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }

@@ -47,7 +47,7 @@ func CheckReady(ctx context.Context, dueHeight uint64, watchers ...*Watcher) (pr
 		isSigning = isSigning || checked.Key != nil
 		feedErr = cmp.Or(feedErr, checked.fullFeed.checkFlowing(), checked.seriesFeed.checkFlowing())
 	}
-	shared := watchers[0].Config
+	shared := watchers[0]
 	return errors.Join(feedErr, shared.probeSources(ctx)), errors.Join(shared.probeIndexes(ctx, dueHeight, isSigning), shared.Indexes.CheckTrusted(ctx))
 }
 
@@ -79,21 +79,21 @@ func (c Config) probeSources(ctx context.Context) (failures error) {
 }
 
 // probeIndexes counts an arbitrary term in the block at dueHeight or the source's first, on every shard.
-func (c Config) probeIndexes(ctx context.Context, dueHeight uint64, isSigning bool) error {
+func (w *Watcher) probeIndexes(ctx context.Context, dueHeight uint64, isSigning bool) error {
 	filter, err := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err != nil {
 		return err
 	}
-	source, results := c.Genesis.Source, make([]index.CountResult, 1)
+	source, results := w.Genesis.Source, make([]index.CountResult, 1)
 	height := max(dueHeight, source.FirstHeight)
 	scopes := []claim.Scope{{SourceID: source.ID, FromHeight: height, ThroughHeight: height, Filter: filter}}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	for position, probed := range c.Indexes.indexes {
+	for position, probed := range w.Indexes.indexes {
 		for shardIndex, subject := range index.SampleShardSubjects(probed.Index) {
 			scopes[0].Subject = &subject
 			probed.CountEvents(ctx, scopes, results)
-			if err := cmp.Or(results[0].Err, probed.checkCheckpoint(results[0].Checkpoint, position == 0 && isSigning)); err != nil {
+			if err := cmp.Or(results[0].Err, w.checkCheckpoint(ctx, probed, results[0].Checkpoint, position == 0 && isSigning)); err != nil {
 				return fmt.Errorf("index %s, shard %d: %w", probed.name, shardIndex, err)
 			}
 		}
