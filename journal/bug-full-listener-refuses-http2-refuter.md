@@ -10,8 +10,8 @@ An independent tester, which was a model, found it on running processes. Reprodu
 A refused connection or stream of such a host also makes the replica count as not accepting for 500 ms, as a refused refutation does.
 
 The same mistake was in the budget for headers, whose refusals the clock does not count. The start of an HTTP/1.1 body was charged as headers, at 96 bytes for each line feed, so a
-proof with about 170 line feeds needed that budget. The charge now ends with the headers. This case was shown only in a test. A refuter that sends over 16 KiB of headers can still be
-refused while the clock runs, and can resend without them. To count those refusals would let about 130 connections stop the clock.
+proof with about 170 line feeds needed that budget. The charge now ends with the headers. This case was shown only in a test. For large headers, see
+[the limit of a refutation's headers](bug-refuter-with-large-headers-refused-while-clock-runs.md).
 
 **Tests.** `TestLastFreeSlotAdmitsARefutationOverEitherProtocol`, `TestLineFeedsInARefutationNeedNoHeaderMemory`, `TestRefusedConnectionWithinTheGuaranteedShareIsShed`,
 `TestRefusedStreamWithinTheGuaranteedShareIsShed`.

@@ -56,7 +56,7 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if e.class.ignoresBody {
 		request = e.discardBody(request)
 	}
-	if err := cmp.Or(e.gate.checkRequest(request), e.checkLength(request.ContentLength)); err != nil {
+	if err := cmp.Or(e.gate.checkRequest(request), e.checkHeaderSize(request), e.checkLength(request.ContentLength)); err != nil {
 		return err
 	}
 	e.principal, e.address, e.procedure = e.gate.identifyPrincipal(request), request.RemoteAddr, request.URL.Path
@@ -118,6 +118,17 @@ func (e *exchange) discardBody(request *http.Request) *http.Request {
 // bindContext returns the context of the handler.
 func (e *exchange) bindContext(ctx context.Context) context.Context {
 	return context.WithValue(ctx, exchangeKey{}, e)
+}
+
+func (e *exchange) checkHeaderSize(request *http.Request) error {
+	if e.class.maxHeaderBytes == 0 {
+		return nil
+	}
+	if byteCount := len(request.Host) + len(request.RequestURI) + measureHeaders(request.Header); byteCount > e.class.maxHeaderBytes {
+		return apierror.New(apierror.LimitExceeded, "the URL and headers take %d bytes, including %d for each field; the limit is %d",
+			byteCount, headerFieldBytes, e.class.maxHeaderBytes)
+	}
+	return nil
 }
 
 func (e *exchange) checkLength(byteCount int64) error {

@@ -13,6 +13,9 @@ import (
 const (
 	// headerCapacityBytes bounds the parsed request headers of a listener, beyond freeHeaderBytes for each request.
 	headerCapacityBytes, freeHeaderBytes = 128 * mib, 16 * kib
+	// maxRefutationHeaderBytes keeps every valid refutation within freeHeaderBytes, because a refusal for lack of header memory
+	// does not stop the challenge clock. The margin covers the delimiters of HTTP/1.1 and the fields that net/http removes.
+	maxRefutationHeaderBytes = freeHeaderBytes - kib
 	// A parsed header field takes headerFieldBytes besides its text, which can be 3 bytes.
 	headerFieldBytes = 96
 	// readAheadBytes is the size of the buffer through which net/http reads HTTP/1.1.

@@ -72,11 +72,20 @@ func (s *testServer) sendText(t *testing.T, text string) {
 
 // postBody sends body to path on a new connection, and returns the body of the response.
 func (s *testServer) postBody(path string, isHTTP2 bool, body string) ([]byte, error) {
+	return s.postWithHeader(path, isHTTP2, http.Header{"Content-Type": {"text/plain"}}, body)
+}
+
+func (s *testServer) postWithHeader(path string, isHTTP2 bool, header http.Header, body string) ([]byte, error) {
 	transport := &http.Transport{DialContext: s.network.DialContext, Protocols: new(http.Protocols)}
 	defer transport.CloseIdleConnections()
 	transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
 	transport.Protocols.SetHTTP1(!isHTTP2)
-	response, err := (&http.Client{Transport: transport}).Post("http://"+testListenerAddress+path, "text/plain", strings.NewReader(body))
+	request, err := http.NewRequest(http.MethodPost, "http://"+testListenerAddress+path, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -197,5 +206,29 @@ func TestLineFeedsInARefutationNeedNoHeaderMemory(t *testing.T) {
 		server.headerMemory.openLease(newHost(0)).chargeAmount(mib)
 		_, err := server.postBody(refuteProcedure, false, strings.Repeat("\n", 256))
 		require.NoError(t, err)
+	})
+}
+
+func TestAcceptanceOfARefutationDoesNotDependOnHeaderMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle, full := startTestServer(t), startTestServer(t)
+		full.headerMemory.openLease(newHost(0)).chargeAmount(mib)
+		for _, isHTTP2 := range []bool{false, true} {
+			for _, valueBytes := range []int{1, 400} {
+				header := http.Header{}
+				for isAccepted := true; isAccepted; {
+					header.Add("A", strings.Repeat("b", valueBytes))
+					refusal, err := idle.postWithHeader(refuteProcedure, isHTTP2, header, "proof")
+					require.NoError(t, err)
+					if isAccepted = len(refusal) == 0; isAccepted {
+						_, err = full.postWithHeader(refuteProcedure, isHTTP2, header, "proof")
+						require.NoError(t, err, "%d fields of %d bytes", len(header["A"]), valueBytes)
+					} else {
+						require.Contains(t, string(refusal), "the limit is 15360")
+						require.Greater(t, measureHeaders(header), 14*kib)
+					}
+				}
+			}
+		}
 	})
 }

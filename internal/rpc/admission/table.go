@@ -66,6 +66,8 @@ type limits struct {
 	name string
 	// A request is charged overheadBytes, its body and any large response, against capacityBytes.
 	capacityBytes, overheadBytes, maxRequestBytes int
+	// maxHeaderBytes, unless 0, bounds the memory of a request's URL and headers.
+	maxHeaderBytes int
 	// maxConcurrency, unless 0, is the number of slots for requests between their body and their response.
 	maxConcurrency int
 	workers        workerGroup
@@ -99,7 +101,7 @@ var claims = &limits{
 var table = []*limits{claims, {
 	// One host can have 30 claims refuted from 280 connections at once.
 	name: "refutations", capacityBytes: 256 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers, chargesOnArrival: true,
-	procedures: []string{api.RegistryServiceRefuteProcedure},
+	maxHeaderBytes: maxRefutationHeaderBytes, procedures: []string{api.RegistryServiceRefuteProcedure},
 }, {
 	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers, hasLargeResponses: true,
 	procedures: []string{
