@@ -245,6 +245,38 @@ func TestRestoreTakesReplacedAttestorsOfAnEarlierUnfreezeOnlyFromAGenesisFile(t 
 	require.Equal(t, []genesis.Unfreeze{expected}, restored.Unfreezes)
 }
 
+func TestRestoreVerifiesAttestorsWhoseEpochASecondUnfreezeEnded(t *testing.T) {
+	_, document := initializeCluster(t)
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.RegistryID = document.RegistryID })
+	state.RulesVersion = 3
+	state.AddBlocks(20)
+	var expected []genesis.Unfreeze
+	for _, blockCount := range []int{5, 0, 0} { // Attestor epoch 3 has no checkpoint.
+		state.Freeze()
+		state.Unfreeze(20)
+		expected = append(expected, genesis.Unfreeze{LastGoodHeight: 20, Attestors: state.Chain.Attestors})
+		if blockCount > 0 {
+			state.AddBlocks(blockCount)
+		}
+	}
+	mistyped := expected[0]
+	mistyped.Attestors.Threshold, mistyped.Attestors.PublicKeys = 1, []ed25519.PublicKey{bytes.Repeat([]byte{1}, ed25519.PublicKeySize)}
+	document.Unfreezes = []genesis.Unfreeze{mistyped, expected[1]}
+	var stream bytes.Buffer
+	require.NoError(t, Write(t.Context(), &stream, document, state.View(), nil))
+	layout, _ := initializeCluster(t)
+	config := RestoreConfig{Path: writeFile(t, stream.Bytes()), Layout: layout, Epoch: 4, Published: document}
+	_, err := Restore(t.Context(), config)
+	require.ErrorContains(t, err, hexutil.Encode(expected[0].Attestors.PublicKeys[0]), "the error must name the signers of the checkpoint")
+
+	document.Unfreezes = expected[:1]
+	_, err = Restore(t.Context(), config)
+	require.NoError(t, err)
+	restored, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	require.Equal(t, expected, restored.Unfreezes)
+}
+
 func TestRestoreRefusesADirectoryWithHostFiles(t *testing.T) {
 	stream, _ := buildStream(t)
 	layout, _ := initializeCluster(t)
