@@ -22,3 +22,6 @@ found that. `Series.retraction_count` now tells them apart (`TestSeriesThatLostA
 
 A successor with a longer window must also leave `max_head_age` of the default `max_age` unused, because its blocks can be that old when they are claimed
 (`TestSuccessorMustBecomeFinalWithinMaxAgeDespiteTheAgeOfTheHead`).
+
+**Two commands at once.** A tester, also a model, suspected that two series could each be retired as the other's successor, and a test on running processes confirmed it. The command's id
+now comes from a read before the check, so the registry refuses it after any other command of the operator, and the check is repeated (`TestConcurrentRetirementsKeepOneSeries`).

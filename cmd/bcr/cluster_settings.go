@@ -8,7 +8,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// updateSettings calls send, which issues one command that repeats some settings of state. If another command of the operator
+// updateSettings calls send, which issues one command that repeats or relies on some settings of state. If another command of the operator
 // follows that read, the registry refuses this one, and send is called again with a newer state.
 func updateSettings(command *cobra.Command, flags *clusterFlags, send func(state *bcrv1.GetRegistryResponse) error) error {
 	ctx := command.Context()

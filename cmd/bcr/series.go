@@ -135,13 +135,20 @@ func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {
 		Short: "Stop a series from covering further blocks",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if !isForced {
+			retireSeries := func() error {
+				return callAdmin(command, flags, fmt.Sprintf("Series %s is retired", arguments[0]),
+					bcrv1connect.AdminServiceClient.RetireSeries, &bcrv1.RetireSeriesRequest{Name: arguments[0]})
+			}
+			if isForced {
+				return retireSeries()
+			}
+			// The check follows the read of updateSettings, so it is repeated if another command may have retired a successor.
+			return updateSettings(command, flags, func(*bcrv1.GetRegistryResponse) error {
 				if err := waitForSuccessors(command.Context(), flags, arguments[0]); err != nil {
 					return err
 				}
-			}
-			return callAdmin(command, flags, fmt.Sprintf("Series %s is retired", arguments[0]),
-				bcrv1connect.AdminServiceClient.RetireSeries, &bcrv1.RetireSeriesRequest{Name: arguments[0]})
+				return retireSeries()
+			})
 		},
 	}
 	command.Flags().BoolVar(&isForced, "force", false, "retire the series even if that ends CLEAN")

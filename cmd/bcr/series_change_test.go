@@ -1,15 +1,24 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 func startUpgradeCluster(t *testing.T, seriesName, policyReference string) upgradeCluster {
@@ -34,6 +43,36 @@ func TestSeriesWithoutASuccessorIsRetiredOnlyByForce(t *testing.T) {
 	cluster.runCommand("series add --name slow --window 48h")
 	cluster.requireRefusal("series retire book", "CLEAN would end")
 	require.Contains(t, cluster.runCommand("series retire book --force"), "is retired")
+}
+
+func TestConcurrentRetirementsKeepOneSeries(t *testing.T) {
+	t.Parallel()
+	config := newUpgradeConfig(t, "spark", "spark")
+	config.ReplicaCount = 1
+	aave := newUpgradeConfig(t, "aave", "aave-v3").Series[0]
+	both, err := claim.NewFilter(slices.Concat(config.Series[0].Filter.Terms(), aave.Filter.Terms()))
+	require.NoError(t, err)
+	config.Series = append(config.Series, aave, claim.SeriesDefinition{Name: "both", Filter: both, Bond: aave.Bond, WindowMs: aave.WindowMs})
+	cluster, binary := wrapCluster(t, devnettest.Start(t, config)), devnettest.BuildBinary(t)
+	replicaURL, err := url.Parse(cluster.ListClientURLs()[0])
+	require.NoError(t, err)
+	retireOther := sync.OnceFunc(func() {
+		output, err := cluster.tryCommand(binary, "series retire both")
+		assert.NoError(t, err, output)
+	})
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == bcrv1connect.AdminServiceRetireSeriesProcedure {
+			retireOther()
+		}
+		httputil.NewSingleHostReverseProxy(replicaURL).ServeHTTP(writer, request)
+	}))
+	proxy.Config.Protocols = new(http.Protocols)
+	proxy.Config.Protocols.SetHTTP1(true)
+	proxy.Config.Protocols.SetUnencryptedHTTP2(true)
+	proxy.Start()
+	defer proxy.Close()
+	cluster.requireRefusal("series retire spark --registry "+proxy.URL, "CLEAN would end")
+	require.Regexp(t, `(?s)spark +active.*both +retired`, cluster.runCommand("series list"))
 }
 
 func TestPolicyUpgradeCoversTheHistoryOfASuccessorThatWasAddedEarlier(t *testing.T) {
