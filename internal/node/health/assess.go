@@ -35,6 +35,9 @@ var causalOrder = []string{replicasLink, sourcesLink, attestorsLink, checkpointL
 // overdueAge is the age at which unfinished work or a process's silence counts as a failure.
 const overdueAge = policy.DefaultMaxLag
 
+// reportLag is how long a daemon can still report the loss of a source that answers again.
+const reportLag = overdueAge / 2
+
 // observation is what a replica knew at one time. It is immutable.
 type observation struct {
 	time time.Time
@@ -65,6 +68,8 @@ type sourceState struct {
 	stallReason string
 	// hasFailedCall reports that a later call got no answer.
 	hasFailedCall bool
+	// requestedAt is the start of the call that the answer ended, and failedAt the end of the latest call without an answer.
+	requestedAt, failedAt time.Time
 }
 
 type reporter struct {
@@ -76,7 +81,11 @@ type reporter struct {
 type report struct {
 	receivedAt            time.Time
 	problem, indexProblem string
+	// problemSince is when the first of the consecutive heartbeats with either problem was received.
+	problemSince time.Time
 }
+
+func (r report) hasProblem() bool { return r.problem != "" || r.indexProblem != "" }
 
 // assessment compares the latest observation with earlier ones, whose work should be finished.
 type assessment struct {
@@ -202,6 +211,8 @@ func (a assessment) assessSources() *bcrv1.Link {
 		// A daemon reports the loss of its sources at once. Until overdueAge, its own link would otherwise count as the cause.
 		if source.hasFailedCall && a.hasReportedProblem() {
 			problem = cmp.Or(problem, "no answer") + ": the latest call failed"
+		} else if problem == "" && a.time.Sub(source.failedAt) < reportLag && a.hasReportedProblem() {
+			problem = "it answers again, but a keeper or watcher has yet to recover"
 		}
 		if dueHeight, isKnown := a.getDueHeight(); problem == "" && isKnown && source.nextHeight <= dueHeight {
 			problem = fmt.Sprintf("it has not attested height %d: %s", dueHeight, cmp.Or(source.stallReason, "it is catching up"))
@@ -213,7 +224,7 @@ func (a assessment) assessSources() *bcrv1.Link {
 
 func (o *observation) hasReportedProblem() bool {
 	for _, latest := range o.reports {
-		if latest.problem != "" {
+		if latest.hasProblem() && o.time.Sub(latest.receivedAt) <= overdueAge {
 			return true
 		}
 	}
@@ -294,8 +305,14 @@ func (a assessment) describeOverdueSeries() (problem string, hasAdvanced bool) {
 	return problem, hasAdvanced
 }
 
+// getReport omits a new problem until the replica's own calls show whether the sources are its cause.
 func (a assessment) getReport(role bcrv1.DaemonRole, account string) report {
-	return a.reports[reporter{role, common.HexToAddress(account)}]
+	latest := a.reports[reporter{role, common.HexToAddress(account)}]
+	hasAnswer := slices.ContainsFunc(a.sources, func(source sourceState) bool { return !source.requestedAt.Before(latest.problemSince) })
+	if !hasAnswer && slices.ContainsFunc(a.sources, func(source sourceState) bool { return !source.hasFailedCall }) {
+		latest.problem, latest.indexProblem = "", ""
+	}
+	return latest
 }
 
 func (a assessment) assessKeepers() *bcrv1.Link {

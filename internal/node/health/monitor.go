@@ -113,10 +113,14 @@ func (m *Monitor) publishAssessment(history []*observation) {
 
 // RecordReadiness stores the heartbeat of a designated account.
 func (m *Monitor) RecordReadiness(account common.Address, request *bcrv1.ReportReadinessRequest) {
-	received := report{time.Now(), sanitizeText(request.GetProblem()), sanitizeText(request.GetIndexProblem())}
+	received := report{receivedAt: time.Now(), problem: sanitizeText(request.GetProblem()), indexProblem: sanitizeText(request.GetIndexProblem())}
+	sender := reporter{request.GetRole(), account}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.reports[reporter{request.GetRole(), account}] = received
+	if received.hasProblem() {
+		received.problemSince = cmp.Or(m.reports[sender].problemSince, received.receivedAt)
+	}
+	m.reports[sender] = received
 }
 
 // DescribeDueWork tells a daemon what it should have finished. account is zero unless it is designated.
@@ -157,6 +161,7 @@ func (m *Monitor) Run(ctx context.Context) {
 
 func (m *Monitor) pollSource(ctx context.Context, sourceIndex int) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = observationInterval {
+		requestedAt := time.Now()
 		callCtx, cancel := context.WithTimeout(ctx, overdueAge/2)
 		response, err := m.config.Sources[sourceIndex].GetSource(callCtx, &bcrv1.GetSourceRequest{})
 		cancel()
@@ -164,6 +169,9 @@ func (m *Monitor) pollSource(ctx context.Context, sourceIndex int) {
 		state := &m.sources[sourceIndex]
 		if state.hasFailedCall = err != nil; err == nil {
 			state.answeredAt, state.stallReason, state.nextHeight = time.Now(), sanitizeText(response.GetStallReason()), 0
+			state.requestedAt = requestedAt
+		} else {
+			state.failedAt = time.Now()
 		}
 		if checkpoint := response.GetCheckpoint().GetCheckpoint(); checkpoint != nil {
 			state.nextHeight = checkpoint.GetHeight() + 1
