@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,8 @@ type replicaSet struct {
 	silence      silenceDetector
 	resendSlots  *semaphore.Weighted
 	sealedCount  atomic.Uint64
+	// serverErrorTimes maps the index of a URL to the time.Time of its latest HTTP 5xx.
+	serverErrorTimes sync.Map
 }
 
 func (s *replicaSet) getTarget(ctx context.Context) *url.URL {
@@ -85,11 +88,21 @@ func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
 	}
 	index := int64(slices.Index(s.urls, target))
 	s.silence.recordData(index)
+	if response.StatusCode >= http.StatusInternalServerError {
+		s.serverErrorTimes.Store(index, time.Now())
+	}
 	response.Body = upload.WatchResponse(response.Body, func() {
 		s.silence.recordData(index)
 		upload.ExtendTimeout(request.Context(), 0)
 	})
 	return response, nil
+}
+
+// isRouteWithdrawn reports whether err is an HTTP 404 from a URL that has had a route since startTime. A proxy may withdraw one
+// while its replica restarts.
+func (s *replicaSet) isRouteWithdrawn(index int64, err error, startTime time.Time) bool {
+	errorTime, hasFailed := s.serverErrorTimes.Load(index)
+	return errors.Is(err, proxyRefusal(http.StatusNotFound)) && hasFailed && !errorTime.(time.Time).Before(startTime)
 }
 
 // acquireResendSlot returns false once ctx has ended or deadline has passed.
@@ -215,7 +228,8 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 	target := r.replicas.startFailover(ctx, r.balancesLoad && responseFactories[request.Spec().Procedure] != nil)
 	target.waitsForTimeout = r.waitsForTimeout(request)
-	attemptTimeout, retryDeadline := r.attemptTimeout, time.Now().Add(r.retryTimeout)
+	startTime := time.Now()
+	attemptTimeout, retryDeadline := r.attemptTimeout, startTime.Add(r.retryTimeout)
 	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
 	mayBeApplied, wasOverloaded := false, false
 	misconfigured := map[int64]bool{} // the URLs whose latest attempt showed a misconfiguration, by index
@@ -244,7 +258,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			wasOverloaded = true
 		}
 		target.recordError(err, failure.Reason)
-		if delete(misconfigured, target.index); isMisconfiguration(err) {
+		if delete(misconfigured, target.index); isMisconfiguration(err) && !r.replicas.isRouteWithdrawn(target.index, err, startTime) {
 			misconfigured[target.index] = true
 		}
 		if len(misconfigured) == len(r.replicas.urls) {

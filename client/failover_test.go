@@ -316,3 +316,37 @@ func TestOutcomeOfAProxyStatus(t *testing.T) {
 		})
 	}
 }
+
+// startScriptedProxy answers the first requests with statuses, and passes the others to next.
+func startScriptedProxy(t *testing.T, next http.HandlerFunc, statuses ...int) string {
+	var requestCount atomic.Int32
+	return startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost { // The client's probes do not advance the script.
+			return
+		}
+		if index := int(requestCount.Add(1)) - 1; index < len(statuses) {
+			http.Error(writer, "refused", statuses[index])
+		} else {
+			next(writer, request)
+		}
+	}))
+}
+
+func TestCallOutlastsAMissingRouteThatFollowsABadGateway(t *testing.T) {
+	sendSuccess := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/proto")
+	}
+	url := startScriptedProxy(t, sendSuccess, http.StatusBadGateway, http.StatusNotFound, http.StatusNotFound)
+	config := client.Config{ReplicaURLs: []string{url}, AttemptTimeout: time.Minute, RetryTimeout: time.Hour}
+	_, err := newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+	require.NoError(t, err)
+}
+
+func TestRefusalOfASoleProxyAfterABadGatewayLeavesTheOutcomeUnknown(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusForbidden, http.StatusRequestEntityTooLarge} {
+		refuse := func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "refused", status) }
+		config := client.Config{ReplicaURLs: []string{startScriptedProxy(t, refuse, http.StatusBadGateway)}, RetryTimeout: 200 * time.Millisecond}
+		_, err := newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+		require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err), "HTTP %d", status)
+	}
+}

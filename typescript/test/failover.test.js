@@ -235,3 +235,14 @@ for (const [name, chunkBytes, stallOffset, isCompleted] of [
     else await assert.rejects(call, { reason: Reason.UNAVAILABLE, message: /timed out/ });
   });
 }
+
+for (const status of [404, 403, 413]) {
+  test(`a transfer whose sole proxy answers 502 and then ${status} has an unknown outcome`, async () => {
+    let attemptCount = 0;
+    const fetch = async (url) =>
+      url.endsWith("/SubmitTransfer") ? createProxyResponse(attemptCount++ === 0 ? 502 : status)() : sendSuccess();
+    const { registry } = new Client({ replicaUrls: ["http://a.invalid"], fetch, retryTimeoutMs: 60_000 });
+    await assert.rejects(registry.submitTransfer({}), { reason: Reason.OUTCOME_UNKNOWN });
+    assert.equal(attemptCount, 2);
+  });
+}
