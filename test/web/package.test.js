@@ -286,3 +286,21 @@ test("a verdict ages on the lender's clock", async (context) => {
   context.mock.method(Date, "now", () => twoHoursLater);
   assert.equal((await client.getVerdict(address, policy)).kind, VerdictKind.UNKNOWN);
 });
+
+test("a stored claim is not resent once a series with a longer window covers its range", async () => {
+  const signer = createFundedSigner();
+  const account = new Account(client, signer);
+  const plan = await account.planClaims(source, { policy: getBuiltinPolicy("spark", 1n), windowMs: 60_000n });
+  const submitClaim = client.registry.submitClaim;
+  client.registry.submitClaim = () => {
+    client.registry.submitClaim = submitClaim;
+    throw new Error("interrupted");
+  };
+  await assert.rejects(account.submitPlan(plan), /interrupted/);
+  const seriesArguments = ["--policy=spark", "--first-height=0", "--window=1h"];
+  cluster.runCommand("series", "add", `--token-file=${cluster.dataDirectory}/operator.token`, ...seriesArguments);
+  while ((await account.refreshPlan(plan)).claims.length > 0) await sleep(100);
+  assert.equal(await account.resendStoredClaim(signer.address), undefined);
+  assert.equal(account.store.size, 0);
+  assert.equal((await client.registry.getBalance({ account: signer.address })).escrowed, 0n);
+});

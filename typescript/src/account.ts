@@ -1,4 +1,4 @@
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { createClient } from "@connectrpc/connect";
 import { bytesToHex, type Hex, hashTypedData } from "viem";
 import type { Client } from "./client.js";
@@ -32,6 +32,7 @@ import {
 } from "./plan.js";
 import { hashFilter } from "./policy.js";
 import { findOmittedPosition } from "./proven-events.js";
+import { decodeStoredClaim, encodeStoredClaim, type StoredClaim } from "./stored-claim.js";
 import { getMaxAgeMs } from "./timely-claims.js";
 
 /** How long, on the challenge clock, a signed request can be applied. */
@@ -130,9 +131,9 @@ export class Account {
     for (const claim of claims) {
       const state = await this.client.registry.getRegistry({}, options);
       if (!(await this.#isStillNeeded(claim, terms, state, options))) continue;
-      const request = await this.#signClaim(claim, terms, state);
+      const stored = { request: await this.#signClaim(claim, terms, state), maxAgeMs: getMaxAgeMs(terms.policy) };
       const key = this.#getStoreKey(terms.wallet, state);
-      await this.store.set(key, toBinary(SubmitClaimRequestSchema, request));
+      await this.store.set(key, encodeStoredClaim(stored));
       options.onStored?.();
       // A wallet's prompt can stay open for minutes.
       let isNeeded = false;
@@ -146,7 +147,7 @@ export class Account {
       } finally {
         if (!isNeeded) await this.store.delete(key);
       }
-      const seal = isNeeded && (await this.#sendClaim(key, request, state, options, false));
+      const seal = isNeeded && (await this.#sendClaim(key, stored, state, options, false));
       if (seal) seals.push(seal);
     }
     return seals;
@@ -160,8 +161,9 @@ export class Account {
   async resendStoredClaim(wallet: string, options: RetryOptions = {}): Promise<SubmitClaimResponse | undefined> {
     const state = await this.client.registry.getRegistry({}, options);
     const key = this.#getStoreKey(wallet, state);
-    const request = await this.#loadRequest(wallet, state);
-    if (!request) return undefined;
+    const stored = await this.#loadRequest(wallet, state);
+    if (!stored) return undefined;
+    const { request } = stored;
     if (
       (await this.#precedesUnfreeze(request, options)) &&
       !(await this.#isSealed(requireField(request.claim, "claim"), options))
@@ -170,7 +172,7 @@ export class Account {
       return undefined;
     }
     try {
-      return await this.#sendClaim(key, request, state, options, true);
+      return await this.#sendClaim(key, stored, state, options, true);
     } catch (error) {
       if (error instanceof RegistryError && error.reason === Reason.EXPIRED) return undefined;
       throw error;
@@ -179,12 +181,12 @@ export class Account {
 
   /** Returns the signed claim about wallet whose outcome is unknown, if the store has one. */
   async getStoredClaim(wallet: string, options: RetryOptions = {}): Promise<Claim | undefined> {
-    return (await this.#loadRequest(wallet, await this.client.registry.getRegistry({}, options)))?.claim;
+    return (await this.#loadRequest(wallet, await this.client.registry.getRegistry({}, options)))?.request.claim;
   }
 
-  async #loadRequest(wallet: string, state: GetRegistryResponse): Promise<SubmitClaimRequest | undefined> {
+  async #loadRequest(wallet: string, state: GetRegistryResponse): Promise<StoredClaim | undefined> {
     const stored = await this.store.get(this.#getStoreKey(wallet, state));
-    return stored && fromBinary(SubmitClaimRequestSchema, stored);
+    return stored && decodeStoredClaim(stored);
   }
 
   async #precedesUnfreeze({ attestorEpoch }: SubmitClaimRequest, options: RetryOptions): Promise<boolean> {
@@ -193,11 +195,11 @@ export class Account {
 
   async #checkStoredClaim(plan: ClaimPlan, options: RetryOptions): Promise<void> {
     const state = await this.client.registry.getRegistry({}, options);
-    const request = await this.#loadRequest(plan.terms.wallet, state);
-    const claim = request?.claim;
-    if (!claim || isPartOfPlan(claim, plan) || (await this.#precedesUnfreeze(request, options))) return;
+    const stored = await this.#loadRequest(plan.terms.wallet, state);
+    const claim = stored?.request.claim;
+    if (!claim || isPartOfPlan(claim, plan) || (await this.#precedesUnfreeze(stored.request, options))) return;
     if (state.clockMs > requireField(claim.authorization, "authorization").expiryClockMs) return;
-    if ((await this.#isRequestUnclaimed(request, state, options)) && !(await this.#isSealed(claim, options)))
+    if ((await this.#isRequestUnclaimed(stored, state, options)) && !(await this.#isSealed(claim, options)))
       throw new StoredClaimError(claim);
   }
 
@@ -217,13 +219,11 @@ export class Account {
     return isScopeUnclaimed(this.client, state, query, options);
   }
 
-  /**
-   * A request does not record the policy's max_age, so this takes the lowest that its claim can meet. It replaces only
-   * the claims that precede its firstUnseenSequence, which were compared with that max_age before it was signed.
-   */
-  #isRequestUnclaimed({ claim, firstUnseenSequence }: SubmitClaimRequest, state: GetRegistryResponse, options: RetryOptions) {
+  /** A request replaces only the claims that precede its firstUnseenSequence, because the registry refuses it after a later one. */
+  #isRequestUnclaimed({ request, maxAgeMs }: StoredClaim, state: GetRegistryResponse, options: RetryOptions) {
+    const { claim, firstUnseenSequence } = request;
     const { scope, bond, windowMs } = requireField(claim, "claim");
-    const replacement = { account: this.signer.address, windowMs, maxAgeMs: windowMs + 1n, firstUnseenSequence };
+    const replacement = { account: this.signer.address, windowMs, maxAgeMs, firstUnseenSequence };
     return isScopeUnclaimed(this.client, state, { ...replacement, scope: requireField(scope, "scope"), bond }, options);
   }
 
@@ -263,10 +263,11 @@ export class Account {
    * Reports whether to resend request: its claim is sealed, or its range is still unclaimed. It deletes key from the store
    * and throws, if the claim is not sealed and omits an event that the registry holds.
    */
-  async #checkResend(key: string, request: SubmitClaimRequest, state: GetRegistryResponse, options: RetryOptions) {
+  async #checkResend(key: string, stored: StoredClaim, state: GetRegistryResponse, options: RetryOptions) {
+    const { request } = stored;
     const claim = requireField(request.claim, "claim");
     const contents = { scope: requireField(claim.scope, "scope"), members: decodeMembers(request.provenMembers) };
-    const isUnclaimed = await this.#isRequestUnclaimed(request, state, options);
+    const isUnclaimed = await this.#isRequestUnclaimed(stored, state, options);
     const omitted = await findOmittedPosition(this.client, state, contents, options);
     if ((isUnclaimed && !omitted) || (await this.#isSealed(claim, options))) return true;
     if (!omitted) return false;
@@ -293,18 +294,12 @@ export class Account {
   }
 
   /** Deletes key from the store once the outcome of request is known. The result is undefined if another claim has taken its range. */
-  async #sendClaim(
-    key: string,
-    request: SubmitClaimRequest,
-    state: GetRegistryResponse,
-    options: RetryOptions,
-    mayBeApplied: boolean,
-  ) {
+  async #sendClaim(key: string, stored: StoredClaim, state: GetRegistryResponse, options: RetryOptions, mayBeApplied: boolean) {
     let isResend = mayBeApplied;
     const sendRequest = async () => {
-      if (isResend && !(await this.#checkResend(key, request, state, options).catch(throwInconclusive))) return undefined;
+      if (isResend && !(await this.#checkResend(key, stored, state, options).catch(throwInconclusive))) return undefined;
       isResend = true;
-      return this.#submitUnlessUnfrozen(request, options);
+      return this.#submitUnlessUnfrozen(stored.request, options);
     };
     try {
       const seal = await sendUntilKnown(sendRequest, options, mayBeApplied);
@@ -313,7 +308,7 @@ export class Account {
     } catch (error) {
       if (error instanceof RegistryError && error.reason !== Reason.OUTCOME_UNKNOWN) await this.store.delete(key);
       if (error instanceof RegistryError && error.reason === Reason.SUPERSEDED) {
-        if (!(await this.#isRequestUnclaimed(request, state, options))) return undefined;
+        if (!(await this.#isRequestUnclaimed(stored, state, options))) return undefined;
       }
       throw error;
     }
