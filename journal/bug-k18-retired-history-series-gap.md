@@ -16,4 +16,6 @@ not record the series' end.
 
 **A lost tail.** For the same reason, a retired series whose last claims such a release had removed showed no gap, and the upgrade step seemed not to apply. Wallets stayed
 `UNKNOWN`. A later tester, also a model, suspected it, and an unfreeze under v0.4.0 reproduced it. `bcr series list` now names a retired series that has lost coverage
-and ends below its successors (`TestLostTailOfARetiredSeriesIsReportedUntilItsSuccessorIsAdjacent`).
+and ends below its successors. At first only its text did, while `--json` showed nothing and `bcr cluster status --require-clean` exited 0, also for a listed gap of such a series.
+The registry now reports either as `Series.lost_height`, which fails the `keepers` link (`TestLostHeightOfARetiredSeriesIsReportedUntilItsSuccessorCoversIt`,
+`TestKeepersLinkFailsWhileARetiredSeriesHasALostHeight`).

@@ -45,13 +45,19 @@ func newListSeriesCommand(flags *clusterFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			lostTails, err := successor.DescribeLostTails(response)
-			if err != nil {
-				return err
-			}
-			return printResult(command, response, display.FormatSeriesList(response)+lostTails)
+			return printResult(command, response, display.FormatSeriesList(response)+formatLostHeights(response))
 		},
 	}
+}
+
+func formatLostHeights(listed *bcrv1.ListSeriesResponse) (lines string) {
+	for _, series := range listed.GetSeries() {
+		if series.LostHeight != nil {
+			lines += fmt.Sprintf("\nRetired series %s has a gap from height %d that no keeper repairs: "+
+				"run bcr series add --first-height %[2]d with the successor's --policy and --name.", series.GetDefinition().GetName(), series.GetLostHeight())
+		}
+	}
+	return lines
 }
 
 func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {

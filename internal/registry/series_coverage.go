@@ -198,14 +198,18 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 	if checkpoint, ok := v.LatestCheckpoint(); ok {
 		response.Checkpoint = checkpoint.ToProto()
 	}
+	filters := make([]*claim.Filter, len(v.series))
 	for i, series := range v.series {
 		definition, err := v.loadDefinition(series)
 		if err != nil {
 			return nil, err
 		}
 		described := describeSeries(series, coverages[i].Ranges)
-		described.Definition = definition.ToProto()
+		described.Definition, filters[i] = definition.ToProto(), definition.Filter
 		response.Series = append(response.Series, described)
+	}
+	for i, described := range response.GetSeries() {
+		described.LostHeight = findLostHeight(response.GetSeries(), filters, i)
 	}
 	return response, nil
 }

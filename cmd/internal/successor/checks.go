@@ -91,29 +91,3 @@ func getEndHeight(series *bcrv1.Series) uint64 {
 	}
 	return series.GetTipHeight() + 1
 }
-
-// DescribeLostTails returns one line for each retired series that lost coverage before rules version 4, and ends below the
-// series that continue it. The registry did not record its earlier end, so it lists no gap there.
-func DescribeLostTails(listed *bcrv1.ListSeriesResponse) (lines string, _ error) {
-	active, all, err := ParseDefinitions(listed)
-	if err != nil {
-		return "", err
-	}
-	for index, retired := range listed.GetSeries() {
-		if !retired.GetRetired() || retired.GetAcceptsRepairs() || retired.GetRetractionCount() == 0 || !active.coversTerms(all[index].Filter) {
-			continue
-		}
-		endHeight := getEndHeight(retired)
-		var adjacent Definitions
-		for i, series := range listed.GetSeries() {
-			if startsBy(all[i], endHeight) && (!series.GetRetired() || series.GetAcceptsRepairs() || getEndHeight(series) > endHeight) {
-				adjacent = append(adjacent, all[i])
-			}
-		}
-		if !adjacent.coversTerms(all[index].Filter) {
-			lines += fmt.Sprintf("\nRetired series %s has a gap from height %d to the start of its successor: "+
-				"run bcr series add --first-height %[2]d with the successor's --policy and --name.", all[index].Name, endHeight)
-		}
-	}
-	return lines, nil
-}

@@ -117,20 +117,6 @@ func TestSeriesThatLostAllClaimsIsRetiredOnlyIfAnotherCoversItsBlocks(t *testing
 	}
 }
 
-func TestLostTailOfARetiredSeriesIsReportedUntilItsSuccessorIsAdjacent(t *testing.T) {
-	retired := describeEmptySeries(t, "book", 20)
-	retired.Retired, retired.TipHeight = true, new(uint64(39))
-	describeTails := func(successorHeight uint64) string {
-		lines, err := DescribeLostTails(&bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{retired, describeEmptySeries(t, "book.v2", successorHeight)}})
-		require.NoError(t, err)
-		return lines
-	}
-	assert.Contains(t, describeTails(41), "book has a gap from height 40")
-	assert.Empty(t, describeTails(40))
-	retired.AcceptsRepairs = true
-	assert.Empty(t, describeTails(41), "the registry lists that gap, and keepers repair it")
-}
-
 func TestSuccessorMustBecomeFinalWithinMaxAgeDespiteTheAgeOfTheHead(t *testing.T) {
 	next := describeEmptySeries(t, "book.v2", 20)
 	listed := &bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{describeEmptySeries(t, "book", 20), next}, Checkpoint: &bcrv1.Checkpoint{Height: 60}}

@@ -326,6 +326,9 @@ func (a assessment) assessKeepers() *bcrv1.Link {
 		markFailed(link, "New blocks are not covered, because %s.", problem)
 	} else if !a.coversDefaultPolicy() {
 		markFailed(link, "New blocks are not covered, because the active series lack terms of %s: see bcr series add.", policy.NeverLiquidated)
+	} else if index := slices.IndexFunc(a.series, func(series *bcrv1.Series) bool { return series.LostHeight != nil }); index >= 0 {
+		markFailed(link, "Retired series %s has a gap from height %d that no keeper repairs: see bcr series list.",
+			a.series[index].GetDefinition().GetName(), a.series[index].GetLostHeight())
 	} else if hasAdvanced && isFailed(link) {
 		link.State, link.Detail = bcrv1.LinkState_LINK_STATE_DEGRADED, "A series advances, but no designated keeper reports that it is ready."
 	}

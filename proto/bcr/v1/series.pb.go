@@ -124,6 +124,9 @@ type Series struct {
 	TipLogIndex uint32 `protobuf:"varint,9,opt,name=tip_log_index,json=tipLogIndex,proto3" json:"tip_log_index,omitempty"`
 	// The ranges before that position that need a new claim, ascending.
 	Gaps []*EventRange `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The lowest height that a retired series lost before rules version 4, and that no other series has taken over. Keepers do not
+	// repair it, and gaps omits it if it follows tip_height. Lower the first height of the successor to it.
+	LostHeight *uint64 `protobuf:"varint,12,opt,name=lost_height,json=lostHeight,proto3,oneof" json:"lost_height,omitempty"`
 	// Always empty: a series skips no block.
 	//
 	// Deprecated: Marked as deprecated in bcr/v1/series.proto.
@@ -232,6 +235,13 @@ func (x *Series) GetGaps() []*EventRange {
 	return nil
 }
 
+func (x *Series) GetLostHeight() uint64 {
+	if x != nil && x.LostHeight != nil {
+		return *x.LostHeight
+	}
+	return 0
+}
+
 // Deprecated: Marked as deprecated in bcr/v1/series.proto.
 func (x *Series) GetSkippedHeights() []uint64 {
 	if x != nil {
@@ -305,7 +315,7 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\x04bond\x18\x03 \x01(\x04R\x04bond\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\x04R\bwindowMs\x12&\n" +
 	"\ffirst_height\x18\x05 \x01(\x04H\x00R\vfirstHeight\x88\x01\x01B\x0f\n" +
-	"\r_first_height\"\xeb\x03\n" +
+	"\r_first_height\"\xa1\x04\n" +
 	"\x06Series\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x128\n" +
 	"\n" +
@@ -320,11 +330,14 @@ const file_bcr_v1_series_proto_rawDesc = "" +
 	"\n" +
 	"tip_height\x18\x06 \x01(\x04H\x02R\ttipHeight\x88\x01\x01\x12\"\n" +
 	"\rtip_log_index\x18\t \x01(\rR\vtipLogIndex\x12&\n" +
-	"\x04gaps\x18\a \x03(\v2\x12.bcr.v1.EventRangeR\x04gaps\x12+\n" +
+	"\x04gaps\x18\a \x03(\v2\x12.bcr.v1.EventRangeR\x04gaps\x12$\n" +
+	"\vlost_height\x18\f \x01(\x04H\x03R\n" +
+	"lostHeight\x88\x01\x01\x12+\n" +
 	"\x0fskipped_heights\x18\b \x03(\x04B\x02\x18\x01R\x0eskippedHeightsB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\r\n" +
-	"\v_tip_height\"F\n" +
+	"\v_tip_heightB\x0e\n" +
+	"\f_lost_height\"F\n" +
 	"\x12DesignatedAccounts\x12\x18\n" +
 	"\akeepers\x18\x01 \x03(\tR\akeepers\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relaysB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
