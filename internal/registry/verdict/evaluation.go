@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const (
@@ -67,6 +68,8 @@ type evaluation struct {
 	needsRepeatablePath bool
 	// page selects the claims that a path retains.
 	page Page
+	// eventRanges, unless nil, has the only heights at which listEvents takes members from bodies.
+	eventRanges []*bcrv1.HeightRange
 
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span

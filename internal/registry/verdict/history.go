@@ -225,6 +225,9 @@ func (e *evaluation) listEvents(
 		if next == nil {
 			break
 		}
+		if !e.overlapsEventRanges(next.FromHeight, next.ThroughHeight) {
+			continue
+		}
 		if next.IsGroup() {
 			var children []span
 			children, err = e.readChildren(next)
@@ -234,7 +237,7 @@ func (e *evaluation) listEvents(
 		var members []ledger.Event
 		members, err = e.readSpan(ctx, next, loadedRoots)
 		members = slices.DeleteFunc(members, func(event ledger.Event) bool {
-			return comparePositions(event.Position, start) < 0 || event.Height >= endHeight ||
+			return comparePositions(event.Position, start) < 0 || event.Height >= endHeight || !e.overlapsEventRanges(event.Height, event.Height) ||
 				e.view.IsRevoked(&next.Span, event.Height) || !e.policy.Filter.Matches(&event, &wallet)
 		})
 		events = mergeEvents(events, members, maxCount)
@@ -248,7 +251,7 @@ func mergeEvents(events, added []ledger.Event, maxCount int) []ledger.Event {
 	knownCount := len(events)
 	for _, event := range added[:min(len(added), maxCount)] {
 		if _, isKnown := slices.BinarySearchFunc(events[:knownCount], event, compareEvents); !isKnown {
-			events = append(events, event)
+			events = append(events, event.Clone()) // A member aliases its body, which a request must not retain while it yields.
 		}
 	}
 	if len(events) > knownCount {

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,6 +17,9 @@ const maxProvenPositions = 64
 func (e *Evaluator) ListProvenPositions(
 	ctx context.Context, view *registry.View, required *Policy, wallet common.Address, ranges []*bcrv1.HeightRange,
 ) (positions []*bcrv1.Position, _ error) {
+	if len(ranges) == 0 {
+		return nil, nil
+	}
 	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return nil, err
@@ -25,17 +29,34 @@ func (e *Evaluator) ListProvenPositions(
 	if err := run.loadSpans(wallet, registry.StageOpen); err != nil {
 		return nil, err
 	}
-	for _, next := range ranges {
-		events, err := run.listEvents(ctx, view.ListProvenEvents, wallet, ledger.Position{Height: next.GetFromHeight()}, next.GetThroughHeight()+1, maxProvenPositions-len(positions))
-		if err != nil {
-			return nil, err
-		}
-		for i := range events {
-			positions = append(positions, events[i].Position.ToProto())
-		}
-		if len(positions) == maxProvenPositions {
-			break
-		}
+	run.eventRanges = ranges // One pass over all ranges loads each body at most once.
+	start, endHeight := ledger.Position{Height: ranges[0].GetFromHeight()}, ranges[len(ranges)-1].GetThroughHeight()+1
+	events, err := run.listEvents(ctx, run.readIndexInEventRanges, wallet, start, endHeight, maxProvenPositions)
+	if err != nil {
+		return nil, err
+	}
+	for i := range events {
+		positions = append(positions, events[i].Position.ToProto())
 	}
 	return positions, nil
+}
+
+// readIndexInEventRanges is the indexReader for eventRanges, which replace its start and its last height.
+func (e *evaluation) readIndexInEventRanges(
+	wallet common.Address, query registry.EventQuery, _ ledger.Position, _ uint64, maxCount int, yield func() error,
+) (events []ledger.Event, _ error) {
+	for _, next := range e.eventRanges {
+		added, err := e.view.ListProvenEvents(wallet, query, ledger.Position{Height: next.GetFromHeight()}, next.GetThroughHeight(), maxCount-len(events), yield)
+		if events = append(events, added...); err != nil || len(events) == maxCount {
+			return events, err
+		}
+	}
+	return events, nil
+}
+
+// overlapsEventRanges reports whether eventRanges is nil, or includes a height from fromHeight through throughHeight.
+func (e *evaluation) overlapsEventRanges(fromHeight, throughHeight uint64) bool {
+	return e.eventRanges == nil || slices.ContainsFunc(e.eventRanges, func(next *bcrv1.HeightRange) bool {
+		return next.GetFromHeight() <= throughHeight && fromHeight <= next.GetThroughHeight()
+	})
 }
