@@ -102,11 +102,6 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 				return seals, err
 			}
 		}
-		if len(gaps.GetProvenPositions()) > 0 && !history.MayOmitProvenEvents { // GetGaps has only the first positions.
-			if plan.requiredPositions, err = a.client.listProvenPositions(ctx, registry, &scope); err != nil {
-				return seals, err
-			}
-		}
 		if plan.firstUnseenSequence = registry.GetClaimCount() + 1; len(seals) > 0 {
 			plan.firstUnseenSequence = seals[len(seals)-1].GetSequence() + 1
 		}
@@ -173,20 +168,15 @@ func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServ
 		return nil, err
 	}
 	plan := claimPlan{registry: registry, windowMs: windowMs, getBond: func(claim.ProvenMembers) uint64 { return bond }}
-	if plan.requiredPositions, err = a.client.listProvenPositions(ctx, registry, &scope); err != nil {
-		return nil, err
-	}
 	return a.claimRanges(ctx, source, scope, plan)
 }
 
 // claimPlan is what the claims over one scope have in common.
 type claimPlan struct {
 	// registry was read before the first call of a source.
-	registry *bcrv1.GetRegistryResponse
-	windowMs uint64
-	getBond  func(claim.ProvenMembers) uint64
-	// requiredPositions are the events that a source must not omit.
-	requiredPositions   []ledger.Position
+	registry            *bcrv1.GetRegistryResponse
+	windowMs            uint64
+	getBond             func(claim.ProvenMembers) uint64
 	mayOmitProvenEvents bool
 	// gapsRequest, unless nil, has returned a gap that contains the scope.
 	gapsRequest *bcrv1.GetGapsRequest
@@ -199,25 +189,29 @@ type claimPlan struct {
 func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, plan claimPlan) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
 	sources, previousMemberCount := AsSourceSet(source), uint32(0)
+	var requiredPositions []ledger.Position // It is empty until a source has omitted a proven event.
 	for refusalCount := 0; ; {
 		statement := claim.Claim{Scope: scope, WindowMs: plan.windowMs}
-		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement, plan.requiredPositions)
+		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement, requiredPositions)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
-		}
-		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
-			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
 		if len(seals) == 0 && plan.renewedClaim != nil && plan.renewedClaim.GetMemberCount()+statement.MemberCount <= claim.MaxMembers {
 			return nil, ErrRenewalDeferred
 		}
-		if !plan.mayOmitProvenEvents {
-			if plan.requiredPositions, err = a.client.refreshProvenPositions(ctx, &plan, &scope); err != nil {
+		hasOmission, err := a.client.detectOmission(ctx, &plan, &statement.Scope, provenMembers)
+		if err != nil {
+			return seals, err
+		}
+		if hasOmission {
+			// The next source may split scope at another height, so all of its events are required.
+			if requiredPositions, err = a.client.listProvenPositions(ctx, plan.registry, &scope); err != nil {
 				return seals, err
 			}
-			if checkProvenEvents(&statement.Scope, provenMembers, plan.requiredPositions) != nil {
-				continue // The event was proven during prepareClaim, whose next call requires it of every source.
-			}
+			continue
+		}
+		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
+			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
 		statement.Bond = plan.getBond(provenMembers)
 		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents, plan.firstUnseenSequence})

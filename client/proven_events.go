@@ -52,6 +52,16 @@ func (c *Client) refreshProvenPositions(ctx context.Context, plan *claimPlan, sc
 	return c.listProvenPositions(ctx, plan.registry, scope)
 }
 
+// detectOmission reports whether proven lacks an event in scope that the registry holds, unless plan allows that. It must follow
+// the call of the source, during which an event can be proven.
+func (c *Client) detectOmission(ctx context.Context, plan *claimPlan, scope *claim.Scope, proven claim.ProvenMembers) (bool, error) {
+	if plan.mayOmitProvenEvents {
+		return false, nil
+	}
+	required, err := c.refreshProvenPositions(ctx, plan, scope)
+	return err == nil && checkProvenEvents(scope, proven, required) != nil, err
+}
+
 // checkProvenEvents returns an error if proven lacks one of required that lies in the range of scope.
 func checkProvenEvents(scope *claim.Scope, proven claim.ProvenMembers, required []ledger.Position) error {
 	if len(required) == 0 {

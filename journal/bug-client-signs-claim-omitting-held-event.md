@@ -13,7 +13,8 @@
   sign what their caller gives them.
 - **Tests:** `TestClaimHistoryChecksEveryMemberOfAnEarlierClaim`, `TestSignedClaimIsNotSealedOnceItMayBeFalse`,
   typescript/test/proven-events.test.js.
-- **Cost:** `GetGaps` reads the bodies of the wallet's claims in its gaps, and a wallet with events there needs `GetHistory` calls. Not measured.
+- **Cost:** `GetGaps` reads the bodies of the wallet's claims in its gaps, and a wallet with events there needs `GetHistory` calls. See the measurements of
+  [the client](bug-client-repeats-history-reads.md) and of [`GetGaps`](bug-gaps-reload-and-retain-bodies.md).
 - **Failed attempts:** none.
 - **Still open:** `bcr claim sign` checks no omission and sets no attestor epoch (`TestKnownIssueOfflineSigningChecksNoOmissionAndSetsNoEpoch`). It
   has no reproduction script. No fix is possible in that command: like a wallet, it is documented to work offline, and both values are known only to the

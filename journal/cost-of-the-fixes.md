@@ -34,7 +34,7 @@ The tables list the runs in order. No completed run had a violation or a false f
 | Slowest from a checkpoint to `EVENTS_FOUND`, ms | 183; 226; 303 | 381; 502; 431 |
 | Term changes, with one leader kill | 1; 1; 1 | 1; 3; 1 |
 
-Every offered claim was sealed, and the share of `CLEAN` was 100%. The extra CPU time is in the replicas. No profile was taken, so the fix that costs it is not known.
+Every offered claim was sealed, and the share of `CLEAN` was 100%. The extra CPU time is in the replicas. Later profiles traced it to the [client's reads of `GetHistory`](bug-client-repeats-history-reads.md), of which one in two was redundant.
 Unlike `capacity`, this workload has keepers, default verdicts, lenders' reads, proofs from the source and closed-loop borrowers, and pins no process.
 
 ## `capacity --rate 24000`
