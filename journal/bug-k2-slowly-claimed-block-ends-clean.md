@@ -36,8 +36,11 @@ an event rate at which `UNKNOWN` is the only true answer. Sealing out of order w
 was not tried. `TestKnownIssueSlowlyClaimedBlockEndsClean` shows the limit on injected time.
 
 For that reason the two real-time tests did not return to the common race run: the last row shows that they would fail there. They are unchanged, and CI runs
-them once, alone. A version that waits for each block would not check the rate, so it would be less strict. The race detector covers only their own process,
+them in `go test ./...`, and alone under the race detector. A version that waits for each block would not check the rate, so it would be less strict. The race detector covers only their own process,
 because the daemons are normal builds.
+
+The [client's history reads](bug-client-repeats-history-reads.md) play no part, because a keeper makes none. On 8 cores, all processes of
+`TestOneWatcherAndOneKeeperFollowLargeBlocks` took 66 and 66 CPU-seconds with v0.4.0, and 76 and 62 with 56d0c55.
 
 Two limits come from reading the code, and were not tested. A keeper must download one block within 30 s. A packed block must fit a response
 of 128 MiB, which holds about 290,000 events of the largest size.
