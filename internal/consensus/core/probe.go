@@ -119,6 +119,8 @@ func (h recoveryHost) CreateID() uint64 { return h.core.createID() }
 
 func (h recoveryHost) DescribeLog() *pb.ProbeReply { return h.core.describeLog() }
 
+func (h recoveryHost) CanHaveOtherVoters() bool { return len(h.core.config.InitialMembers) > 1 }
+
 func (h recoveryHost) IsStateUsable() bool { return h.core.state.isUsable }
 
 func (h recoveryHost) IsGenesisUnverified() bool { return h.core.config.IsGenesisUnverified }

@@ -33,7 +33,7 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
-// Open reads a log without writing anything. An unreadable last record is dropped, and sets TailUncertain. A log that
+// Open reads a log without writing anything. An unreadable last record or a missing last segment sets TailUncertain. A log that
 // has lost other records is returned without entries and not Complete, like that of an empty disk, but may have a Suffix.
 func Open(config Config) (*Log, *Writer, error) {
 	names, err := config.FS.List(config.Directory)
@@ -45,6 +45,10 @@ func Open(config Config) (*Log, *Writer, error) {
 	var replayed replay
 	for _, name := range names {
 		var file segment
+		if _, err := fmt.Sscanf(name, headNameFormat, &file.number); err == nil {
+			writer.headNumbers = append(writer.headNumbers, file.number)
+			continue
+		}
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &file.number); err != nil {
 			continue
 		}
@@ -59,6 +63,9 @@ func Open(config Config) (*Log, *Writer, error) {
 		if err != nil && !errors.Is(err, errTailLost) && !errors.Is(err, errTailUncertain) {
 			return nil, nil, fmt.Errorf("read %s: %w", writer.getPath(file), err)
 		}
+		if count := len(writer.segments); count > 0 && file.number != writer.segments[count-1].number+1 {
+			replayed.isTailUncertain = true
+		}
 		for _, record := range records {
 			file.maxIndex = max(file.maxIndex, record.GetLastIndex())
 			replayed.addRecord(record)
@@ -66,6 +73,9 @@ func Open(config Config) (*Log, *Writer, error) {
 		replayed.isTailLost = replayed.isTailLost || errors.Is(err, errTailLost)
 		replayed.isTailUncertain = replayed.isTailUncertain || err != nil
 		writer.segments = append(writer.segments, file)
+	}
+	if writer.isLastSegmentMissing() { // Its number stays unused, so a later Open sees the gap until a new record follows.
+		writer.segments, replayed.isTailUncertain = append(writer.segments, segment{number: slices.Max(writer.headNumbers), isUnreadable: true}), true
 	}
 	log, isIntact := replayed.buildLog()
 	for index := range writer.segments {

@@ -168,6 +168,35 @@ func TestDamagedLastRecordMakesTailUncertain(t *testing.T) {
 	}
 }
 
+const headFileCount = 1
+
+func TestEmptiedOrMissingLastSegmentMakesTailUncertain(t *testing.T) {
+	for name, damageSegment := range map[string]func(disk vfs.FS, path string) error{
+		"missing": vfs.FS.Remove,
+		"empty": func(disk vfs.FS, path string) error {
+			file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			return file.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			_, writer := writeRecords(t, disk, 30, 1000)
+			require.NoError(t, damageSegment(disk, writer.getPath(writer.segments[len(writer.segments)-1])))
+			_, writer = openLog(t, disk)
+			require.NoError(t, writer.appendRecord(writer.unconfirmed)) // A crash interrupts the first write of a run.
+			for _, isUncertain := range []bool{true, true, false} {     // Recovery clears the flag during the second run.
+				log, writer := openLog(t, disk)
+				require.True(t, log.Complete)
+				require.Equal(t, isUncertain, log.TailUncertain)
+				log.TailUncertain = log.Term < 10
+				log.RaiseTerm(log.Term+10, 1)
+				require.NoError(t, writer.Write(log.TakeRecord()))
+			}
+		})
+	}
+}
+
 func TestMembershipOutlastsReleasedSegments(t *testing.T) {
 	disk := vfs.NewMem()
 	log, writer := openLog(t, disk)
@@ -261,7 +290,7 @@ func TestCompactionDeletesObsoleteSegments(t *testing.T) {
 	require.NoError(t, writer.Write(log.TakeRecord()))
 	names, err := disk.List("/log")
 	require.NoError(t, err)
-	require.Len(t, names, 3+maxSpareCount)
+	require.Len(t, names, 3+maxSpareCount+headFileCount)
 }
 
 func TestReusedSegmentHidesItsOldRecords(t *testing.T) {

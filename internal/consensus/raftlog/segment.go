@@ -66,7 +66,7 @@ func encodeFrame(buffer []byte, frameMarker marker, record *pb.Record) ([]byte, 
 // errTailUncertain too.
 func decodeSegment(data []byte) ([]*pb.Record, error) {
 	if len(data) <= headerBytes {
-		return nil, nil // The header is durable before any frame is written, so only such a file has a torn one.
+		return nil, errTailUncertain // A crash before the first frame cannot be told from a file that has lost its content.
 	}
 	if binary.LittleEndian.Uint32(data[headerBytes-4:]) != crc32.Checksum(data[:headerBytes-4], castagnoli) {
 		return nil, errTailLost

@@ -23,7 +23,7 @@ func TestSuffixOutlastsRestartsUntilTheLogIsComplete(t *testing.T) {
 	require.NoError(t, writer.Write(log.TakeRecord()))
 	names, err := disk.List("/log")
 	require.NoError(t, err)
-	require.Len(t, names, 1+maxSpareCount)
+	require.Len(t, names, 1+maxSpareCount+headFileCount)
 	reopened, _ := openLog(t, disk)
 	require.True(t, reopened.Complete)
 	require.Nil(t, reopened.TakeSuffix())

@@ -38,6 +38,8 @@ type Writer struct {
 	segments []segment // oldest first; the last one is being written if file is not nil
 	// spareCount is the number of leading segments that the last durable record made obsolete.
 	spareCount int
+	// headNumbers lists the head files.
+	headNumbers []uint64
 	// unconfirmed is the last record that Open read. It may have come from the page cache only.
 	unconfirmed *pb.Record
 
@@ -127,6 +129,9 @@ func (w *Writer) startSegment() error {
 		openSegment = w.reuseSegment
 	}
 	if err := openSegment(next); err != nil {
+		return err
+	}
+	if err := w.recordHead(next.number); err != nil {
 		return err
 	}
 	return filesystem.SyncDirectory(w.config.FS.OpenDir, w.config.Directory)

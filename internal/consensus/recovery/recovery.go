@@ -64,6 +64,8 @@ type Host interface {
 	ListPeers() []uint64
 	// HasDiscoveredPeers reports whether every running replica has had time to connect to this one.
 	HasDiscoveredPeers() bool
+	// CanHaveOtherVoters is false for a registry that was initialized with one replica, which can add no other.
+	CanHaveOtherVoters() bool
 	// IsStateUsable reports whether the state can apply the log.
 	IsStateUsable() bool
 	// AdoptInitialMembership stores initial if the state is the first of epoch and lacks it. It returns IsStateUsable.

@@ -44,7 +44,7 @@ func (p *Procedure) checkCoverage(received replies, newest *pb.ProbeReply) bool 
 		if !hasEveryCopy {
 			witnesses = complete.selectCertain()
 		}
-		isSoleVoter := p.log.Complete && slices.Equal(ids, []uint64{p.id})
+		isSoleVoter := p.log.Complete && slices.Equal(ids, []uint64{p.id}) && !p.host.CanHaveOtherVoters()
 		count, required := witnesses.countAmong(ids), (len(ids)+1)/2
 		if count < required && !isSoleVoter {
 			p.description = p.describeMissingVoters(ids, count, required, p.log.TailUncertain || complete.countAmong(ids) > count)

@@ -227,3 +227,23 @@ func TestRemovedReplicaCannotFetchTheLog(t *testing.T) {
 	c.runFor(time.Second)
 	require.Equal(t, []uint64{unknown.id}, receiverIDs)
 }
+
+func TestSoleVoterOfAShrunkClusterDistrustsItsDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	sole := c.hosts[0]
+	c.handOverLeadership(sole)
+	c.removeVoter(sole, c.hosts[2])
+	c.removeVoter(sole, c.hosts[1])
+	oldDisk := sole.disk.copySynced()
+	sole.restartWithDisk(sole.disk)
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, sole.getStatus().Refusal, "bcr cluster vouch")
+	require.NoError(t, c.vouchForHost(sole))
+	c.waitUntilReady(sole)
+
+	added := []*host{c.addVoter(sole), c.addVoter(sole)}
+	index := c.requireWrite(sole)
+	sole.restartWithDisk(oldDisk)
+	c.waitUntilReady(sole, added[0], added[1])
+	require.Greater(t, c.requireWrite(sole), index)
+}

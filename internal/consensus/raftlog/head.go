@@ -1,0 +1,38 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// headNameFormat names an empty file after the last segment. Without it, a log that has lost that segment would look intact.
+const headNameFormat = ".head-%016d"
+
+func (w *Writer) getHeadPath(number uint64) string {
+	return w.config.FS.PathJoin(w.config.Directory, fmt.Sprintf(headNameFormat, number))
+}
+
+// recordHead replaces the head files with that of the segment number. The caller syncs the directory.
+func (w *Writer) recordHead(number uint64) error {
+	file, err := w.config.FS.Create(w.getHeadPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	earlierNumbers := slices.DeleteFunc(w.headNumbers, func(earlier uint64) bool { return earlier == number })
+	w.headNumbers = []uint64{number}
+	err = file.Close()
+	for _, earlier := range earlierNumbers {
+		if removeErr := w.config.FS.Remove(w.getHeadPath(earlier)); removeErr != nil && !errors.Is(removeErr, fs.ErrNotExist) {
+			w.headNumbers, err = append(w.headNumbers, earlier), removeErr
+		}
+	}
+	return err
+}
+
+func (w *Writer) isLastSegmentMissing() bool {
+	return len(w.headNumbers) > 0 && (len(w.segments) == 0 || w.segments[len(w.segments)-1].number < slices.Max(w.headNumbers))
+}
