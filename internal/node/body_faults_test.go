@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -87,5 +89,33 @@ func TestBackupLeavesAHungDiskButNotASlowOne(t *testing.T) {
 		stream, err := zstd.DecodeTo(nil, compressed)
 		require.NoError(t, err)
 		require.Equal(t, 1, bytes.Count(stream, []byte("bcrbackup")))
+	})
+}
+
+func TestStateHashFailsWhileItsReadHangs(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		var isHung atomic.Bool
+		config := c.configs[0]
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && isHung.Load() && bytes.Contains(debug.Stack(), []byte("HashState")) {
+				<-t.Context().Done() // Other reads continue, as they do from a cache.
+			}
+			return nil
+		}))
+		c.sealClaim(c.draftClaim(externalHistory))
+		c.stopReplica[0]()
+		t.Cleanup(load.StartTask(t.Context(), func(ctx context.Context) { assert.NoError(t, node.Run(ctx, config)) }))
+		c.waitUntil(func() bool { return c.isServing(0) })
+		token, err := provision.ReadOperatorToken(c.Layout.OperatorTokenPath())
+		require.NoError(t, err)
+		admin := c.newClient(client.Config{ReplicaURLs: c.urls[:1], DialContext: c.network.DialContext}).NewAdmin(token)
+		pin, err := admin.PinState(t.Context(), &bcrv1.PinStateRequest{})
+		require.NoError(t, err)
+
+		isHung.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+		defer cancel()
+		_, err = admin.GetStateHash(ctx, &bcrv1.GetStateHashRequest{CommitIndex: pin.GetCommitIndex()})
+		requireReason(t, apierror.StorageFailure, err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 )
 
 // pinLifetimeMs is the time on the challenge clock within which HashPinnedState must be called after the pin.
@@ -41,10 +42,12 @@ func (s *Store) HashPinnedState(ctx context.Context, commitIndex CommitIndex) (c
 func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 	digest := sha256.New()
 	var pair []byte
+	reportProgress := progress.GetListener(ctx)
 	// appliedTable is left out: at a pin, it depends on how the entries were batched.
 	err := v.scanState(appliedTable.makeUpperBound(), func(key, value []byte) error {
 		pair = protowire.AppendBytes(protowire.AppendBytes(pair[:0], key), value)
 		digest.Write(pair)
+		reportProgress()
 		return ctx.Err()
 	})
 	if err == nil {

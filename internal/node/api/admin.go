@@ -3,15 +3,19 @@ package api
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/commandid"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -161,11 +165,19 @@ func (s *Server) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1
 	return &bcrv1.PinStateResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
+// stateHashIdleTimeout ends a hash on a hung disk, during which the replica still answers the client's probes.
+const stateHashIdleTimeout = 30 * time.Second
+
 // GetStateHash implements AdminService.
 func (s *Server) GetStateHash(ctx context.Context, request *bcrv1.GetStateHashRequest) (*bcrv1.GetStateHashResponse, error) {
 	if err := s.waitApplied(ctx, registry.CommitIndex(request.GetCommitIndex())); err != nil {
 		return nil, err
 	}
-	hash, err := s.config.State.HashPinnedState(ctx, registry.CommitIndex(request.GetCommitIndex()))
+	hash, err := progress.RunWithIdleTimeout(ctx, stateHashIdleTimeout, func(ctx context.Context) (common.Hash, error) {
+		return s.config.State.HashPinnedState(ctx, registry.CommitIndex(request.GetCommitIndex()))
+	})
+	if errors.Is(err, progress.ErrIdle) {
+		return nil, apierror.New(apierror.StorageFailure, "reading the state made %v", err)
+	}
 	return &bcrv1.GetStateHashResponse{CommitIndex: request.GetCommitIndex(), StateHash: hash.Hex()}, err
 }

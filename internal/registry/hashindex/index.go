@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 )
 
 const (
@@ -58,6 +60,8 @@ type Index struct {
 	// mergeMutex keeps every run open.
 	mergeMutex      sync.Mutex
 	durableSequence atomic.Uint64
+	// mergeListener receives the progress of a merge that VerifyFiles waits for.
+	mergeListener atomic.Pointer[func()]
 
 	fullTables chan *table
 	mergeDue   chan struct{}
@@ -76,7 +80,7 @@ func Open(config Config) (_ *Index, indexedSequence uint64, _ error) {
 	}
 	x.appendTable(indexedSequence + 1)
 	x.workers.Go(func() { runWorker(ctx, x, x.fullTables, x.flushTable) })
-	x.workers.Go(func() { runWorker(ctx, x, x.mergeDue, x.mergeRuns) })
+	x.workers.Go(func() { runWorker(progress.WithListener(ctx, x.reportMergeProgress), x, x.mergeDue, x.mergeRuns) })
 	x.SetDurableSequence(config.LastSequence)
 	return x, indexedSequence, nil
 }
@@ -281,8 +285,17 @@ func iterateInOrder[Element any](elements []Element, isDescending bool) iter.Seq
 	return slices.All(elements)
 }
 
+func (x *Index) reportMergeProgress() {
+	if listener := x.mergeListener.Load(); listener != nil {
+		(*listener)()
+	}
+}
+
 // VerifyFiles reads every run and checks its checksums.
 func (x *Index) VerifyFiles(ctx context.Context) error {
+	listener := new(progress.GetListener(ctx))
+	x.mergeListener.Store(listener)
+	defer x.mergeListener.CompareAndSwap(listener, nil)
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
 	for _, next := range x.listRuns() {

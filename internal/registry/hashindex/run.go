@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/internal/base/failstop"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 )
 
 // A run is an immutable file with the entries of a range of sequences. Its name holds that range and the entry count, and
@@ -111,6 +112,7 @@ func (r *run) verifyPages(ctx context.Context, offset, pageCount, pageSize uint6
 	for pageIndex := uint64(0); pageIndex < pageCount && err == nil; pageIndex += pagesPerScanRead {
 		size := min(pagesPerScanRead, pageCount-pageIndex) * pageSize
 		err = errors.Join(r.readPages(content[:size], offset+pageIndex*pageSize, int(pageSize)), ctx.Err())
+		progress.GetListener(ctx)()
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 )
 
 // bytesPerSync keeps a large merge from accumulating dirty pages, whose sync would delay other writers of the disk.
@@ -31,6 +32,7 @@ func (w *pageWriter) addPage(ctx context.Context, page []byte) {
 	w.pending = append(w.pending, page...)
 	if clear(page); len(w.pending) >= bytesPerSync {
 		w.err = cmp.Or(w.writePending(), ctx.Err())
+		progress.GetListener(ctx)()
 	}
 }
 
