@@ -28,12 +28,6 @@ func newRotateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if layout.HasHostFiles() {
-				if _, err := provision.WriteHostFiles(layout); err != nil {
-					return err
-				}
-				paths = append(paths, layout.HostsDirectory())
-			}
 			for _, path := range paths {
 				fmt.Fprintln(command.OutOrStdout(), "wrote", path)
 			}

@@ -67,6 +67,9 @@ func NewReplacement(path string, mode fs.FileMode) (*Replacement, error) {
 	if err != nil {
 		return nil, err
 	}
+	if info, err := os.Stat(target); err == nil && info.IsDir() { // Otherwise only Commit would fail.
+		return nil, &fs.PathError{Op: "replace", Path: path, Err: syscall.EISDIR}
+	}
 	directory := filepath.Dir(target)
 	pending, err := renameio.NewPendingFile(target, renameio.WithTempDir(directory), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
 	if err != nil {

@@ -1,12 +1,10 @@
 package provision
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -141,24 +139,22 @@ func ensureAttestorKey(path string) (ed25519.PublicKey, error) {
 
 // CopySourceDefinition gives the source directory destination the descriptor of origin, and its simulated chain if it has one.
 func CopySourceDefinition(origin, destination string) error {
+	var files fileBatch
+	if err := files.addSourceDefinition(origin, destination); err != nil {
+		return err
+	}
+	return filesystem.ReplaceFiles(files...)
+}
+
+func (b *fileBatch) addSourceDefinition(origin, destination string) error {
 	names := []string{source.DescriptorFile}
 	if filesystem.MayExist(filepath.Join(origin, simulated.DefinitionFile)) {
 		names = append(names, simulated.DefinitionFile)
 	}
 	for _, name := range names {
-		if err := copyFile(filepath.Join(origin, name), filepath.Join(destination, name)); err != nil {
+		if err := b.addCopy(filepath.Join(origin, name), filepath.Join(destination, name)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// copyFile keeps the mode of origin, and creates the missing parents of destination as private directories.
-func copyFile(origin, destination string) error {
-	content, readErr := os.ReadFile(origin)
-	info, statErr := os.Stat(origin)
-	if err := cmp.Or(readErr, statErr, filesystem.CreateDirectory(filepath.Dir(destination), directoryMode)); err != nil {
-		return err
-	}
-	return filesystem.ReplaceFile(destination, content, info.Mode())
 }

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"embed"
@@ -13,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"text/template"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -132,23 +130,34 @@ func (l Layout) PrometheusConfigPath() string { return l.joinPath("prometheus.ym
 // the keys that a host lacks, but does not designate them. A host gets no other host's key, and no replica's data.
 // It deletes the keys of each replica whose directory is gone.
 func WriteHostFiles(layout Layout) ([]*InstalledHost, error) {
+	return replaceWithHostFiles(layout, nil)
+}
+
+// replaceWithHostFiles replaces files, and the hosts' files that result from them. If it cannot write one, it replaces none.
+func replaceWithHostFiles(layout Layout, files fileBatch) ([]*InstalledHost, error) {
 	hosts, err := loadHosts(layout)
 	if err != nil {
 		return nil, err
 	}
-	if err := deleteRemovedReplicaKeys(layout, hosts); err != nil {
-		return nil, err
-	}
 	targets := map[Role][]string{}
 	for hostIndex, host := range hosts {
-		if err := writeHost(layout, hosts, hostIndex); err != nil {
+		if err := files.addHost(layout, hosts, hostIndex); err != nil {
 			return nil, fmt.Errorf("write the files of host %s: %w", host.Name, err)
 		}
 		for _, role := range Roles {
 			targets[role] = append(targets[role], host.joinPort(host.Name, role))
 		}
 	}
-	return hosts, renderTemplate(layout.PrometheusConfigPath(), "prometheus.yml", targets)
+	if err := files.addTemplate(layout.PrometheusConfigPath(), "prometheus.yml", targets); err != nil {
+		return nil, err
+	}
+	if err := filesystem.ReplaceFiles(files...); err != nil {
+		return nil, err
+	}
+	if err := deleteObsoleteKeys(layout, hosts); err != nil {
+		return nil, fmt.Errorf("every file was replaced, but an obsolete key remains in %s; bcr init hosts deletes it: %w", layout.HostsDirectory(), err)
+	}
+	return hosts, nil
 }
 
 // loadHosts returns the hosts of layout, once it has checked that each of them can follow the registry's chain.
@@ -180,7 +189,7 @@ func loadHosts(layout Layout) ([]*InstalledHost, error) {
 	return DescribeHosts(layout, replicas)
 }
 
-func writeHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
+func (b *fileBatch) addHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
 	host := hosts[hostIndex]
 	origin := layout.GetHostPaths(int(host.Replica.ID))
 	if err := cmp.Or(host.ensureKeys(origin), filesystem.CreateDirectory(layout.HostsDirectory(), directoryMode)); err != nil {
@@ -205,22 +214,17 @@ func writeHost(layout Layout, hosts []*InstalledHost, hostIndex int) error {
 	for _, name := range replicaFileNames {
 		copies[filepath.Join(origin.ReplicaDirectory, name)] = filepath.Join(config.ReplicaDirectory, name)
 	}
-	for _, path := range Layout(origin.ReplicaDirectory).listPaths(markerDirectory + "/*") {
+	for _, path := range b.listDirectory(filepath.Join(origin.ReplicaDirectory, markerDirectory)) {
 		copies[path] = filepath.Join(config.ReplicaDirectory, markerDirectory, filepath.Base(path))
 	}
 	for from, to := range copies {
-		if err := copyFile(from, filepath.Join(host.Directory, to)); err != nil {
-			return err
-		}
-	}
-	for role, installedPath := range config.getKeyPaths() {
-		if err := host.withdrawKey(installedPath, origin.getKeyPaths()[role]); err != nil {
+		if err := b.addCopy(from, filepath.Join(host.Directory, to)); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(
-		CopySourceDefinition(layout.SourceDirectory(), filepath.Join(host.Directory, config.SourceDirectory)),
-		writeUnits(host, config, ListURLs(hosts, Node)),
+		b.addSourceDefinition(layout.SourceDirectory(), filepath.Join(host.Directory, config.SourceDirectory)),
+		b.addUnits(host, config, ListURLs(hosts, Node)),
 	)
 }
 
@@ -241,14 +245,14 @@ func (h *InstalledHost) ensureKeys(paths HostPaths) error {
 	return cmp.Or(errs[:]...)
 }
 
-func writeUnits(host *InstalledHost, config Host, replicaURLs []string) error {
+func (b *fileBatch) addUnits(host *InstalledHost, config Host, replicaURLs []string) error {
 	unitDirectory := filepath.Join(host.Directory, "etc/systemd/system")
 	for _, role := range Roles {
 		arguments, keyDirectory := append(config.ListArguments(role), host.listListenerArguments(role)...), ""
 		if keyPath, hasKey := config.getKeyPaths()[role]; hasKey {
 			arguments, keyDirectory = append(arguments, "--initial-key", getInitialKeyPath(keyPath)), filepath.Dir(keyPath)
 		}
-		err := renderTemplate(filepath.Join(unitDirectory, fmt.Sprintf("bcr-%s.service", role)), "bcr.service", map[string]string{
+		err := b.addTemplate(filepath.Join(unitDirectory, fmt.Sprintf("bcr-%s.service", role)), "bcr.service", map[string]string{
 			"Role":         string(role),
 			"Variable":     fmt.Sprintf("BCR_%s_ARGS", strings.ToUpper(string(role))),
 			"Registry":     strings.Join(replicaURLs, ","),
@@ -260,15 +264,7 @@ func writeUnits(host *InstalledHost, config Host, replicaURLs []string) error {
 		}
 	}
 	return cmp.Or(
-		renderTemplate(filepath.Join(unitDirectory, "bcr.target"), "bcr.target", Roles),
-		renderTemplate(filepath.Join(host.Directory, "etc/sysusers.d/bcr.conf"), "sysusers.conf", nil),
+		b.addTemplate(filepath.Join(unitDirectory, "bcr.target"), "bcr.target", Roles),
+		b.addTemplate(filepath.Join(host.Directory, "etc/sysusers.d/bcr.conf"), "sysusers.conf", nil),
 	)
-}
-
-func renderTemplate(path, name string, data any) error {
-	var content bytes.Buffer
-	if err := template.Must(template.ParseFS(templateFiles, "templates/"+name)).Execute(&content, data); err != nil {
-		return err
-	}
-	return filesystem.ReplaceFile(path, content.Bytes(), publicFileMode)
 }

@@ -23,6 +23,18 @@ func getInitialKeyPath(installedPath string) string {
 	return filepath.Join(initialKeyDirectory, filepath.Base(installedPath))
 }
 
+func deleteObsoleteKeys(layout Layout, hosts []*InstalledHost) error {
+	for _, host := range hosts {
+		originPaths := layout.GetHostPaths(int(host.Replica.ID)).getKeyPaths()
+		for role, installedPath := range installedPaths.getKeyPaths() {
+			if err := host.withdrawKey(installedPath, originPaths[role]); err != nil {
+				return err
+			}
+		}
+	}
+	return deleteRemovedReplicaKeys(layout, hosts)
+}
+
 func deleteRemovedReplicaKeys(layout Layout, hosts []*InstalledHost) error {
 	for _, directory := range layout.listHostPaths(installedPaths.ReplicaDirectory) {
 		if slices.ContainsFunc(hosts, func(host *InstalledHost) bool {

@@ -113,12 +113,16 @@ func listKeyPairFiles(pathPrefix string, pair pki.KeyPair) []filesystem.File {
 	}
 }
 
-// replaceFiles is filesystem.ReplaceFiles, and returns the paths of files.
-func replaceFiles(files []filesystem.File) (paths []string, _ error) {
+// replaceFiles is filesystem.ReplaceFiles for files and the hosts' copies of them, and returns their paths.
+func (l Layout) replaceFiles(files []filesystem.File) (paths []string, _ error) {
 	for _, file := range files {
 		paths = append(paths, file.Path)
 	}
-	return paths, filesystem.ReplaceFiles(files...)
+	if !l.HasHostFiles() {
+		return paths, filesystem.ReplaceFiles(files...)
+	}
+	_, err := replaceWithHostFiles(l, files)
+	return append(paths, l.HostsDirectory()), err
 }
 
 // FindLayouts returns the cluster directories that hold one of filePaths.

@@ -142,12 +142,15 @@ func AddReplica(layout Layout, replica genesis.Replica) error {
 
 // ReplaceGenesis saves document in layout and in the directory of each of its replicas.
 func ReplaceGenesis(layout Layout, document *genesis.Genesis) error {
-	for _, replica := range document.Replicas {
-		if err := document.Save(filepath.Join(layout.ReplicaDirectory(replica.ID), genesisFile)); err != nil {
-			return err
-		}
+	content, err := document.Encode()
+	if err != nil {
+		return err
 	}
-	return document.Save(layout.GenesisPath())
+	var files []filesystem.File
+	for _, replica := range document.Replicas {
+		files = append(files, filesystem.File{Path: filepath.Join(layout.ReplicaDirectory(replica.ID), genesisFile), Content: content, Mode: publicFileMode})
+	}
+	return filesystem.ReplaceFiles(append(files, filesystem.File{Path: layout.GenesisPath(), Content: content, Mode: publicFileMode})...)
 }
 
 // RecordRestore saves document in layout and in the directory of each replica and gateway. The replicas of document then

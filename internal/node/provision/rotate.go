@@ -18,8 +18,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 )
 
-// Each function here changes only the cluster directory, returns the paths that it wrote, and can be repeated after
-// an interruption. If it cannot write one of its files, it replaces none.
+// Each function here changes only the cluster directory, including the hosts' files, returns the paths that it wrote, and can be
+// repeated after an interruption. If it cannot write one of its files, it replaces none.
 
 // RotateOperatorToken replaces the operator token, and its hash in every genesis file. Each replica gets a marker of the earlier one.
 func RotateOperatorToken(layout Layout) ([]string, error) {
@@ -33,7 +33,7 @@ func RotateOperatorToken(layout Layout) ([]string, error) {
 		return nil, err
 	}
 	files = append(files, filesystem.File{Path: layout.OperatorTokenPath(), Content: []byte(token + "\n"), Mode: privateFileMode})
-	return replaceFiles(append(files, markerFiles...))
+	return layout.replaceFiles(append(files, markerFiles...))
 }
 
 // AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.
@@ -50,7 +50,7 @@ func AddAuthority(layout Layout) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return replaceFiles(append(files, listKeyPairFiles(layout.joinPath(authorityName), pair)...))
+	return layout.replaceFiles(append(files, listKeyPairFiles(layout.joinPath(authorityName), pair)...))
 }
 
 // RotateCertificates replaces each certificate that one of the cluster's authorities issued, and its key.
@@ -68,7 +68,7 @@ func RotateCertificates(layout Layout) ([]string, error) {
 		pending = append(pending, filesystem.File{Path: previous.getPendingPath(), Content: pair.CertificatePEM, Mode: publicFileMode})
 		files = append(files, listKeyPairFiles(previous.pathPrefix, pair)...)
 	}
-	paths, err := replaceFiles(slices.Concat(pending, files))
+	paths, err := layout.replaceFiles(slices.Concat(pending, files))
 	for _, file := range pending {
 		if err == nil {
 			err = os.Remove(file.Path)
@@ -94,7 +94,7 @@ func RetireAuthorities(layout Layout) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return replaceFiles(append(files, filesystem.File{Path: path, Content: certificate, Mode: publicFileMode}))
+	return layout.replaceFiles(append(files, filesystem.File{Path: path, Content: certificate, Mode: publicFileMode}))
 }
 
 // listNodePaths is listPaths in the directory of each replica and gateway.

@@ -35,7 +35,7 @@ func RotateSigners(layout Layout, voterIDs []uint64) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return replaceFiles(append(keyFiles, genesisFiles...))
+	return layout.replaceFiles(append(keyFiles, genesisFiles...))
 }
 
 // publishSigners names the signing keys of voterIDs in every genesis file.
