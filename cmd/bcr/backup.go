@@ -85,6 +85,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")
 	flags.StringVar(&publishedPath, "genesis", "", "old genesis `file`, if the backup lacks the attestors of an earlier release's unfreeze")
 	requireFlags(command, "dir")
+	serializeCommands(&config.Layout, command)
 	bindJSONFlag(command)
 	return command
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,7 +38,7 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 			_, err = fmt.Fprintln(command.ErrOrStderr(), "Repeat the command with --genesis, to record the change of signers for those who verify certificates.")
 			return err
 		}
-		if err := flags.recordSignerChange(response.GetSuccessions()); err != nil {
+		if err := flags.recordSignerChange(command, response.GetSuccessions()); err != nil {
 			return fmt.Errorf("replica %d is removed, but the genesis file is unchanged; repeat the command with --genesis set to a current, writable copy: %w", id, err)
 		}
 		_, err = fmt.Fprintf(command.ErrOrStderr(), "%s records the change of signers. Publish it to everyone who verifies certificates.\n", flags.genesisPath)
@@ -47,16 +46,16 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 	})
 }
 
-func (f *connectionFlags) recordSignerChange(messages []*bcrv1.Succession) error {
-	document, genesisErr := f.loadGenesis()
-	successions, parseErr := certificate.SuccessionsFromProto(messages)
-	if err := cmp.Or(genesisErr, parseErr); err != nil {
-		return err
-	}
-	current, err := document.Signers.BuildSet(0).ApplySuccessions(document.RegistryID, successions)
+func (f *connectionFlags) recordSignerChange(command *cobra.Command, messages []*bcrv1.Succession) error {
+	successions, err := certificate.SuccessionsFromProto(messages)
 	if err != nil {
 		return err
 	}
-	document.AddSignerChange(genesis.SignerChange{Sequence: current.Sequence, Signers: current.Signers, Timestamp: uint64(time.Now().Unix())})
-	return document.Save(f.genesisPath)
+	return f.editGenesis(command, func(document *genesis.Genesis) error {
+		current, err := document.Signers.BuildSet(0).ApplySuccessions(document.RegistryID, successions)
+		if err == nil {
+			document.AddSignerChange(genesis.SignerChange{Sequence: current.Sequence, Signers: current.Signers, Timestamp: uint64(time.Now().Unix())})
+		}
+		return err
+	})
 }

@@ -59,6 +59,11 @@ that host's systemd units, configuration and keys. With --source, you run that s
 			if err != nil {
 				return fmt.Errorf("--source must name the source.json that bcr source init wrote: %w", err)
 			}
+			lock, err := layout.CreateAndLock(command.Context(), newWaitReporter(command))
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
 			return options.initializeCluster(command, layout, descriptor)
 		},
 	}
@@ -66,6 +71,7 @@ that host's systemd units, configuration and keys. With --source, you run that s
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	options.bindFlags(command)
 	command.AddCommand(newInitHostsCommand(&layout), newInitReplicaCommand(&layout), newInitCertificateCommand(&layout), newInitGatewayCommand(&layout))
+	serializeCommands(&layout, command.Commands()...)
 	return command
 }
 

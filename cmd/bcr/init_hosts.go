@@ -105,12 +105,18 @@ func (f *initFlags) initializeHosts(command *cobra.Command, layout provision.Lay
 	if _, err := provision.DescribeHosts(layout, f.listReplicas()); err != nil {
 		return fmt.Errorf("--hosts: %w", err)
 	}
-	if entries, err := os.ReadDir(string(layout)); len(entries) > 0 || err != nil && !errors.Is(err, os.ErrNotExist) {
+	lock, err := layout.CreateAndLock(command.Context(), newWaitReporter(command))
+	if err != nil {
+		return fmt.Errorf("--dir %s must be a new or empty directory: %w", layout, err)
+	}
+	defer lock.Close()
+	if entries, err := os.ReadDir(string(layout)); len(entries) > 0 || err != nil {
 		return fmt.Errorf("--dir %s must be a new or empty directory", layout)
 	}
 	defer func() {
 		if err != nil {
-			entries, _ := os.ReadDir(string(layout)) // The directory may not have been created.
+			entries, readErr := os.ReadDir(string(layout))
+			err = errors.Join(err, readErr)
 			for _, entry := range entries {
 				err = errors.Join(err, os.RemoveAll(filepath.Join(string(layout), entry.Name())))
 			}

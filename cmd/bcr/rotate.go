@@ -34,6 +34,7 @@ func newRotateCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), nextStep)
 			return nil
 		}}
+		serializeCommands(&layout, step)
 		step.PreRunE = requireNamedChain(&layout)
 		step.Flags().StringVar((*string)(&layout), "dir", "", "cluster `directory` that bcr init wrote (required)")
 		requireFlags(step, "dir")

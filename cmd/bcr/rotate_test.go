@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"io"
 	"io/fs"
 	"log"
@@ -68,5 +69,40 @@ func TestRotationGivesEveryHostTheNewFiles(t *testing.T) {
 		_, err := provision.WriteHostFiles(layout)
 		require.NoError(t, err)
 		require.True(t, maps.Equal(expected, readLayoutFiles(t, layout)), "step %s left an outdated host file", step)
+	}
+}
+
+// cancelingWriter cancels a command once it reports that it waits for the lock.
+type cancelingWriter context.CancelFunc
+
+func (w cancelingWriter) Write(content []byte) (int, error) {
+	if strings.HasPrefix(string(content), "Waiting for another command") {
+		w()
+	}
+	return len(content), nil
+}
+
+func TestCommandsWaitForTheLockOfTheClusterDirectory(t *testing.T) {
+	t.Parallel()
+	layout := initializeHostLayout(t)
+	lock, err := layout.Lock(t.Context(), func(provision.Layout) {})
+	require.NoError(t, err)
+	defer lock.Close()
+	commandLines := []string{
+		"init replica --id 4 --peer-address 127.0.0.4:7501 --client-url https://127.0.0.4:7401",
+		"init gateway --id 1 --client-url https://127.0.0.4:7406", "init certificate 127.0.0.4 --output " + string(layout) + "/other",
+		"init hosts", "init --hosts 127.0.0.1 --simulated", "init --source " + layout.SourceDirectory() + "/source.json", "restore registry.backup",
+	}
+	for _, step := range rotationSteps {
+		commandLines = append(commandLines, "rotate "+step)
+	}
+	expected := readLayoutFiles(t, layout)
+	for _, commandLine := range commandLines {
+		ctx, cancel := context.WithCancel(t.Context())
+		root := newRootCommand()
+		root.SetArgs(append(strings.Fields(commandLine), "--dir", string(layout)))
+		root.SetErr(cancelingWriter(cancel))
+		require.ErrorIs(t, root.ExecuteContext(ctx), context.Canceled, commandLine)
+		require.True(t, maps.Equal(expected, readLayoutFiles(t, layout)), "%s changed a file", commandLine)
 	}
 }

@@ -36,15 +36,17 @@ bcr certificate verify refuse what was revoked. Repeating the command is safe, a
 
 func unfreezeRegistry(command *cobra.Command, flags *clusterFlags, request *bcrv1.UnfreezeRequest) error {
 	attestors, attestorsErr := ledger.AttestorSetFromProto(request.GetAttestors())
-	document, genesisErr := flags.loadGenesis()
+	_, genesisErr := flags.loadGenesis()
 	if err := cmp.Or(attestorsErr, genesisErr); err != nil {
 		return err
 	}
 	if err := callAdmin(command, flags, "The registry is unfrozen", bcrv1connect.AdminServiceClient.Unfreeze, request); err != nil {
 		return err
 	}
-	document.AddUnfreeze(genesis.Unfreeze{LastGoodHeight: request.GetLastGoodHeight(), Attestors: attestors})
-	if err := document.Save(flags.genesisPath); err != nil {
+	if err := flags.editGenesis(command, func(document *genesis.Genesis) error {
+		document.AddUnfreeze(genesis.Unfreeze{LastGoodHeight: request.GetLastGoodHeight(), Attestors: attestors})
+		return nil
+	}); err != nil {
 		return fmt.Errorf("the registry is unfrozen, but its genesis file is unchanged; repeat the command with --genesis set to a writable copy: %w", err)
 	}
 	_, err := fmt.Fprintf(command.ErrOrStderr(), "%s now records the unfreeze. Publish it to everyone who verifies evidence or certificates.\n", flags.genesisPath)

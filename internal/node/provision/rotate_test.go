@@ -158,3 +158,27 @@ func TestRotationKeepsTheUnfreezesOfEveryGenesisFile(t *testing.T) {
 		require.Equal(t, expected.Unfreezes, rotated.Unfreezes)
 	}
 }
+
+func TestGenesisEditKeepsAConcurrentRotation(t *testing.T) {
+	layout := initializeLayout(t)
+	for _, path := range []string{layout.GenesisPath(), filepath.Join(layout.ReplicaDirectory(1), "genesis.json")} {
+		lock, err := layout.Lock(t.Context(), func(provision.Layout) {})
+		require.NoError(t, err)
+		var expected *genesis.Genesis
+		finishRotation := func(provision.Layout) {
+			_, err := provision.RotateOperatorToken(layout)
+			require.NoError(t, err)
+			expected = loadReplica(t, layout, 2).Genesis
+			require.NoError(t, lock.Close())
+		}
+		require.NoError(t, provision.EditGenesis(t.Context(), path, finishRotation, func(document *genesis.Genesis) error {
+			document.Limits.MinBond++
+			return nil
+		}))
+		require.NotNil(t, expected, "the edit did not wait for the lock")
+		expected.Limits.MinBond++
+		edited, err := genesis.Load(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, edited)
+	}
+}

@@ -1,0 +1,70 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+)
+
+const lockPollInterval = 50 * time.Millisecond
+
+// Lock waits until no other command changes l, and excludes them until the result is closed. It calls reportWait once if it
+// has to wait. The lock is on the directory itself, so it adds no file, and ends with the process.
+func (l Layout) Lock(ctx context.Context, reportWait func(Layout)) (*flock.Flock, error) {
+	lock := flock.New(filepath.Clean(string(l)), flock.SetFlag(os.O_RDONLY))
+	isLocked, err := lock.TryLock()
+	if !isLocked && err == nil {
+		reportWait(l)
+		_, err = lock.TryLockContext(ctx, lockPollInterval)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock directory %s: %w", l, err)
+	}
+	return lock, nil
+}
+
+// CreateAndLock is Lock for a directory that need not exist.
+func (l Layout) CreateAndLock(ctx context.Context, reportWait func(Layout)) (*flock.Flock, error) {
+	if err := filesystem.CreateDirectory(string(l), directoryMode); err != nil {
+		return nil, err
+	}
+	return l.Lock(ctx, reportWait)
+}
+
+// EditGenesis loads, edits and saves the genesis file at path under the lock of its cluster directory, or else of its own directory.
+func EditGenesis(ctx context.Context, path string, reportWait func(Layout), edit func(*genesis.Genesis) error) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err == nil {
+		target, err = filepath.Abs(target)
+	}
+	if err != nil {
+		return err
+	}
+	layout := Layout(filepath.Dir(target))
+	for ancestor := target; ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
+		if layouts := FindLayouts(ancestor); len(layouts) > 0 {
+			layout = layouts[0]
+			break
+		}
+	}
+	lock, err := layout.Lock(ctx, reportWait)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	document, err := genesis.Load(path)
+	if err != nil {
+		return err
+	}
+	if err := edit(document); err != nil {
+		return err
+	}
+	return document.Save(path)
+}
