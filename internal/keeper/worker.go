@@ -75,11 +75,12 @@ func listUnclaimedTail(state *snapshot, series *bcrv1.Series) []claim.Range {
 }
 
 // listGaps returns the latest gap first, because it is the likeliest to lie in the tail of a verdict. After an
-// unfreeze, the last gap of a retired series waits until its blocks are attested again.
+// unfreeze, the last gap of a retired series may be attested only in part.
 func listGaps(state *snapshot, series *bcrv1.Series) (gaps []claim.Range) {
 	for _, gap := range slices.Backward(series.GetGaps()) {
-		if gap.GetThroughHeight() <= state.checkpoint.Height {
-			gaps = append(gaps, claim.RangeFromProto(gap))
+		attested := claim.RangeFromProto(gap)
+		if attested.End = attested.Clamp(claim.Bound{Height: state.checkpoint.Height + 1}); !attested.IsEmpty() {
+			gaps = append(gaps, attested)
 		}
 	}
 	return gaps

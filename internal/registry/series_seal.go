@@ -55,14 +55,17 @@ func (r *reader) checkSeriesRange(record *registrypb.Claim) (isValidEnd bool, _ 
 			"heights %s are not the start of an unclaimed range of series %s, which continues at height %s",
 			claimed, series.GetName(), getGap(series, len(series.GetRuns())).From)
 	}
-	isFragmented := gap.End == endOfLedger && countFragments(series) >= maxUnreservedRuns
+	// After an unfreeze, the last gap of a retired series can end above the checkpoint. It is then a tail until the chain reaches its end.
+	latest := r.settings.checkpoint
+	isTail := gap.End == endOfLedger || acceptsRepairs(series) && latest != nil && claim.Bound{Height: latest.Height + 1}.IsBefore(gap.End)
+	isFragmented := isTail && countFragments(series) >= maxUnreservedRuns
 	if (isFragmented || r.counters.ClockMs < ClockReading(series.GetReservedUntilMs())) && r.settings.isExcludedByReservation(record) {
 		return false, r.newRefusal(apierror.FailedPrecondition, "series %s is reserved for designated keepers after a false claim", series.GetName())
 	}
-	if gap.End != endOfLedger || claimed.End.LogIndex != 0 {
+	if !isTail || claimed.End.LogIndex != 0 {
 		return claimed.End == gap.End, nil
 	}
-	latest, from, through := r.settings.checkpoint, record.GetFromHeight(), record.GetThroughHeight()
+	from, through := record.GetFromHeight(), record.GetThroughHeight()
 	if latest == nil || from+(through+1-from)*minProgressDivisor <= latest.Height {
 		return false, nil
 	}

@@ -327,6 +327,23 @@ func TestRetiredSeriesSettlesItsClaimsAndAcceptsNoMore(t *testing.T) {
 	require.EqualValues(t, 2, state.GetClaim(state.Seal(state.NewSeriesClaim(10, 20)).ID).GetSeriesId())
 }
 
+func TestRetiredSeriesFollowsATrueChainThatIsShorterThanTheRevokedOne(t *testing.T) {
+	state := newSeriesRegistry(t)
+	state.Seal(state.NewSeriesClaim(0, 20))
+	state.AddBlocks(20)
+	state.Seal(state.NewSeriesClaim(21, 40))
+	state.MustApply(registry.EncodeRetireSeries(registrytest.SeriesName))
+	state.Freeze()
+	state.Unfreeze(20)
+	state.MustApply(state.EncodeCheckpoint(30))
+	requireRefusal(t, apierror.FailedPrecondition, submitClaim(state, state.NewSeriesClaim(21, 29)))
+	state.Seal(state.NewSeriesClaim(21, 30))
+	state.AddBlocks(5)
+	requireRefusal(t, apierror.FailedPrecondition, submitClaim(state, state.NewSeriesClaim(31, 45)))
+	state.Seal(state.NewSeriesClaim(31, 40))
+	requireRanges(t, state, "open 0-40")
+}
+
 // newGrownSeries returns a series with one final claim through height 20, and claimCount more after it.
 func newGrownSeries(t testing.TB, claimCount uint64, edits ...func(*registry.Config)) *registrytest.Registry {
 	state := newSeriesRegistry(t, edits...)

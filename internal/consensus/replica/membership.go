@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
@@ -18,6 +19,8 @@ const (
 	resignTimeout   = time.Second
 	// preconditionInterval is the time between checks of a waiting change's Precondition.
 	preconditionInterval = time.Second
+	// maxRefusingIntervals is the number of those intervals after which a change ends on a replica that refuses requests.
+	maxRefusingIntervals = 5
 )
 
 // Precondition returns an error if the applied state no longer permits a call's membership changes.
@@ -72,11 +75,19 @@ func (r *Replica) RemoveMember(ctx context.Context, id uint64, precondition Prec
 
 // reconcileMembership makes the changes that plan returns, until it returns nil. It succeeds only after the membership has got a
 // new index, so a change whose precondition was checked before the call cannot take effect after it.
-func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondition, plan func(Membership) (*core.MembershipChange, error)) (statemachine.CommitIndex, error) {
+func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondition, plan func(Membership) (*core.MembershipChange, error)) (_ statemachine.CommitIndex, err error) {
 	startIndex, err := r.WaitLinearizable(ctx)
 	if err != nil {
 		return 0, err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(r.waitForLastingRefusal(ctx)) }()
+	defer func() {
+		if cause := context.Cause(ctx); err != nil && apierror.ReasonOf(cause) == apierror.OutcomeUnknown {
+			err = cause
+		}
+	}()
 	// The leader ignores a change that it is not ready for, so the same one may be planned again.
 	for attempts := rate.NewLimiter(rate.Every(retryInterval), 2); ; {
 		if err := attempts.Wait(ctx); err != nil {
@@ -110,6 +121,20 @@ func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondi
 			return 0, err
 		}
 	}
+}
+
+// waitForLastingRefusal returns an error once this member has refused requests for maxRefusingIntervals, or nil when ctx ends.
+// Another replica may then be able to finish the change.
+func (r *Replica) waitForLastingRefusal(ctx context.Context) error {
+	for refusingCount := 0; wait.Sleep(ctx, preconditionInterval) == nil; {
+		status := r.GetStatus()
+		if _, isMember := status.Membership.FindMember(status.ID); status.Refusal == nil || !isMember {
+			refusingCount = 0
+		} else if refusingCount++; refusingCount == maxRefusingIntervals {
+			return apierror.New(apierror.OutcomeUnknown, "the membership change may be incomplete: %v", status.Refusal)
+		}
+	}
+	return nil
 }
 
 // changeMembership proposes one change once the resulting voters are ready for it. A replica has the bodies up to

@@ -127,6 +127,26 @@ func TestWaitingMembershipChangeEndsOnceSuperseded(t *testing.T) {
 	require.Equal(t, apierror.Superseded, apierror.ReasonOf(err))
 }
 
+func TestWaitingMembershipChangeEndsOnAReplicaWithoutAQuorum(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.copyErr.Store(&assert.AnError)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	changed, isWaiting := cluster.members[0], false
+	changed.ClientURL += "/changed"
+	var err error
+	for !isWaiting && ctx.Err() == nil { // An election can refuse the call before it waits.
+		_, err = cluster.replicas[1].AddMember(ctx, changed, func(context.Context) error {
+			isWaiting = true
+			cluster.replicas[2].stop()
+			cluster.replicas[3].stop()
+			return nil
+		})
+	}
+	require.NoError(t, ctx.Err())
+	require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err))
+}
+
 func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 	cluster := startCluster(t, 3, 4)
 	cluster.startReplica(4)

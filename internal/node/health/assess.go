@@ -99,6 +99,9 @@ func newAssessment(history []*observation) assessment {
 	latest := history[len(history)-1]
 	findOlder := func(age time.Duration) *observation {
 		for _, earlier := range slices.Backward(history) {
+			if earlier.registry != nil && latest.registry != nil && earlier.registry.GetUnfreezeEpoch() != latest.registry.GetUnfreezeEpoch() {
+				break // Its heights may be those of a revoked chain.
+			}
 			if latest.time.Sub(earlier.time) >= age {
 				return earlier
 			}
@@ -279,7 +282,7 @@ func (a assessment) describeOverdueSeries() (problem string, hasAdvanced bool) {
 	dueHeight, _ := a.getDueHeight()
 	problemWithoutCurrent, hasCurrent := "no series is active: see bcr series add", false
 	for _, series := range a.series {
-		if series.GetRetired() {
+		if series.GetRetired() && !series.GetAcceptsRepairs() {
 			continue
 		}
 		var earlier *bcrv1.Series
@@ -288,8 +291,12 @@ func (a assessment) describeOverdueSeries() (problem string, hasAdvanced bool) {
 		}
 		name, isAdvancing := series.GetDefinition().GetName(), earlier != nil && series.GetTipHeight() > earlier.GetTipHeight()
 		hasAdvanced = hasAdvanced || isAdvancing
-		if gaps, earlierGaps := series.GetGaps(), earlier.GetGaps(); len(gaps) > 0 && len(earlierGaps) > 0 && gaps[0].GetFromHeight() == earlierGaps[0].GetFromHeight() {
+		if gaps, earlierGaps := series.GetGaps(), earlier.GetGaps(); len(gaps) > 0 && len(earlierGaps) > 0 &&
+			gaps[0].GetFromHeight() == earlierGaps[0].GetFromHeight() && gaps[0].GetFromHeight() <= dueHeight {
 			problem = fmt.Sprintf("series %s has a gap at height %d", name, gaps[0].GetFromHeight())
+		}
+		if series.GetRetired() {
+			continue
 		}
 		if a.isCurrent(series) {
 			hasCurrent = true

@@ -23,3 +23,22 @@ func TestKeepersLinkFailsWhileARetiredSeriesHasALostHeight(t *testing.T) {
 	require.True(t, isFailed(link))
 	require.Contains(t, link.GetDetail(), "book has a gap from height 40")
 }
+
+func TestKeepersLinkFailsWhileAnAttestedGapOfARetiredSeriesStaysUnclaimed(t *testing.T) {
+	for gapHeight, isOverdue := range map[uint64]bool{30: true, 31: false} {
+		retired := &bcrv1.Series{SeriesId: 1, Retired: true, AcceptsRepairs: true, Gaps: []*bcrv1.EventRange{{FromHeight: gapHeight, ThroughHeight: 40}}}
+		successor := &bcrv1.Series{SeriesId: 2, Definition: &bcrv1.SeriesDefinition{FirstHeight: new(uint64(41))}}
+		earlier := observation{series: []*bcrv1.Series{retired, successor}, registry: &bcrv1.GetRegistryResponse{Checkpoint: &bcrv1.Checkpoint{Height: 30}}}
+		latest := earlier
+		latest.time = earlier.time.Add(overdueAge)
+		problem, _ := newAssessment([]*observation{&earlier, &latest}).describeOverdueSeries()
+		require.Equal(t, isOverdue, problem != "", problem)
+	}
+}
+
+func TestNothingIsOverdueBecauseOfARevokedCheckpoint(t *testing.T) {
+	revoked := &observation{registry: &bcrv1.GetRegistryResponse{Checkpoint: &bcrv1.Checkpoint{Height: 200}}}
+	latest := &observation{time: revoked.time.Add(overdueAge), registry: &bcrv1.GetRegistryResponse{UnfreezeEpoch: 2, Checkpoint: &bcrv1.Checkpoint{Height: 30}}}
+	_, isDue := newAssessment([]*observation{revoked, latest}).getDueHeight()
+	require.False(t, isDue)
+}
