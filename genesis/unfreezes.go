@@ -86,16 +86,30 @@ func (g *Genesis) MergeRevocations(other *Genesis) {
 
 // MergeUnfreeze is AddUnfreeze, unless a record of the same attestor epoch revokes at least as much.
 func (g *Genesis) MergeUnfreeze(added Unfreeze) {
-	if !slices.ContainsFunc(g.Unfreezes, func(known Unfreeze) bool {
-		return known.Attestors.Epoch == added.Attestors.Epoch && known.LastGoodHeight <= added.LastGoodHeight
-	}) {
+	if !g.revokesAbove(added.Attestors.Epoch, added.LastGoodHeight) {
 		g.AddUnfreeze(added)
 	}
 }
 
-// HasUnfreeze reports whether g records an unfreeze to attestorEpoch or a later one. It is true for 0.
+// HasUnfreeze reports whether g records an unfreeze to attestorEpoch. It is true for 0.
 func (g *Genesis) HasUnfreeze(attestorEpoch uint64) bool {
-	return g.getUnfreezeEpoch() >= attestorEpoch
+	return attestorEpoch == 0 || slices.ContainsFunc(g.Unfreezes, func(known Unfreeze) bool { return known.Attestors.Epoch == attestorEpoch })
+}
+
+// FindUnrecordedUnfreeze returns the first of a registry's unfreezes that revokes more than g's record of its epoch, or nil.
+func (g *Genesis) FindUnrecordedUnfreeze(reported []*bcrv1.UnfreezeRecord) *bcrv1.UnfreezeRecord {
+	for _, record := range reported {
+		if !g.revokesAbove(record.GetAttestorEpoch(), record.GetLastGoodHeight()) {
+			return record
+		}
+	}
+	return nil
+}
+
+func (g *Genesis) revokesAbove(attestorEpoch, lastGoodHeight uint64) bool {
+	return slices.ContainsFunc(g.Unfreezes, func(known Unfreeze) bool {
+		return known.Attestors.Epoch == attestorEpoch && known.LastGoodHeight <= lastGoodHeight
+	})
 }
 
 // getUnfreezeEpoch returns the attestor epoch that the latest unfreeze started, or 0.

@@ -21,6 +21,10 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		listed, err := flags.fetchSeries(command.Context())
+		if err != nil {
+			return err
+		}
 		// The call is also needed for a former member, whose bodies an interrupted command may not have waited for.
 		summary := fmt.Sprintf("Replica %d is not a member", id)
 		if slices.ContainsFunc(status.GetReplicas(), func(report *cliv1.ReplicaReport) bool { return report.GetReplicaId() == id }) {
@@ -38,20 +42,25 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 			_, err = fmt.Fprintln(command.ErrOrStderr(), "Repeat the command with --genesis, to record the change of signers for those who verify certificates.")
 			return err
 		}
-		if err := flags.recordSignerChange(command, response.GetSuccessions()); err != nil {
+		document, err := flags.recordSignerChange(command, response.GetSuccessions(), listed)
+		if err != nil {
 			return fmt.Errorf("replica %d is removed, but the genesis file is unchanged; repeat the command with --genesis set to a current, writable copy: %w", id, err)
+		}
+		if err := checkUnfreezes(document, flags.genesisPath, listed); err != nil {
+			return fmt.Errorf("replica %d is removed, and the genesis file records that, but do not publish it yet: %w", id, err)
 		}
 		_, err = fmt.Fprintf(command.ErrOrStderr(), "%s records the change of signers. Publish it to everyone who verifies certificates.\n", flags.genesisPath)
 		return err
 	})
 }
 
-func (f *connectionFlags) recordSignerChange(command *cobra.Command, messages []*bcrv1.Succession) error {
+// recordSignerChange also adds the unfreezes of listed, and returns the saved genesis.
+func (f *connectionFlags) recordSignerChange(command *cobra.Command, messages []*bcrv1.Succession, listed *bcrv1.ListSeriesResponse) (*genesis.Genesis, error) {
 	successions, err := certificate.SuccessionsFromProto(messages)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return f.editGenesis(command, func(document *genesis.Genesis) error {
+	return f.editGenesisWithUnfreezes(command, listed, func(document *genesis.Genesis) error {
 		current, err := document.Signers.BuildSet(0).ApplySuccessions(document.RegistryID, successions)
 		if err == nil {
 			document.AddSignerChange(genesis.SignerChange{Sequence: current.Sequence, Signers: current.Signers, Timestamp: uint64(time.Now().Unix())})

@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -47,7 +48,7 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 	if requiresAnswer {
 		timeout = requiredRevocationCheckTimeout
 	}
-	unfreezeEpoch, successions, err := cluster.fetchRevocations(command.Context(), timeout)
+	listed, successions, err := cluster.fetchRevocations(command.Context(), timeout)
 	if err != nil && requiresAnswer {
 		return fmt.Errorf("the registry did not report its revocations, so the new genesis file could lack one: start it or set --registry, "+
 			"or pass --genesis with the file that the last bcr cluster remove or unfreeze updated (%s if there was none): %w", layout.GenesisPath(), err)
@@ -57,13 +58,61 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 	} else if err := provision.RecordStart(layout); err != nil {
 		return err
 	}
-	if !merged.HasUnfreeze(unfreezeEpoch) {
+	if err := checkUnfreezes(merged, layout.GenesisPath(), listed); err != nil {
+		return err
+	}
+	if unfreezeEpoch := listed.GetUnfreezeEpoch(); !merged.HasUnfreeze(unfreezeEpoch) { // An earlier release reports only this one.
 		return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated, or repeat that command", layout.GenesisPath(), unfreezeEpoch)
 	}
 	if signer, isUnrecorded := merged.FindUnrecordedRemoval(successions); isUnrecorded {
 		return fmt.Errorf("%s lacks the removal of signer %s: set --genesis to the file that bcr cluster remove updated, or repeat that command", layout.GenesisPath(), signer)
 	}
 	return nil
+}
+
+// checkUnfreezes returns an error unless document, the content of path, records every unfreeze of listed.
+func checkUnfreezes(document *genesis.Genesis, path string, listed *bcrv1.ListSeriesResponse) error {
+	missing := document.FindUnrecordedUnfreeze(listed.GetUnfreezes())
+	if missing == nil {
+		return nil
+	}
+	return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated, "+
+		"or repeat that command with --epoch %[2]d --last-good-height %d", path, missing.GetAttestorEpoch(), missing.GetLastGoodHeight())
+}
+
+// editGenesisWithUnfreezes is editGenesis after addReportedUnfreezes. It returns the saved genesis.
+func (f *connectionFlags) editGenesisWithUnfreezes(
+	command *cobra.Command, listed *bcrv1.ListSeriesResponse, edit func(*genesis.Genesis) error,
+) (saved *genesis.Genesis, err error) {
+	err = f.editGenesis(command, func(document *genesis.Genesis) error {
+		saved = document
+		return cmp.Or(addReportedUnfreezes(document, listed), edit(document))
+	})
+	return saved, err
+}
+
+// addReportedUnfreezes adds to document each unfreeze of listed whose attestors the registry knows.
+func addReportedUnfreezes(document *genesis.Genesis, listed *bcrv1.ListSeriesResponse) error {
+	for _, record := range listed.GetUnfreezes() {
+		if record.GetAttestors() == nil {
+			continue
+		}
+		attestors, err := ledger.AttestorSetFromProto(record.GetAttestors())
+		if err != nil {
+			return err
+		}
+		document.MergeUnfreeze(genesis.Unfreeze{LastGoodHeight: record.GetLastGoodHeight(), Attestors: attestors})
+	}
+	return nil
+}
+
+func (f *connectionFlags) fetchSeries(ctx context.Context) (*bcrv1.ListSeriesResponse, error) {
+	registry, err := f.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer registry.Close()
+	return registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
 }
 
 // reportDiscardedUnfreezes names each unfreeze of published that merged lacks because of a restore.
@@ -77,10 +126,10 @@ func reportDiscardedUnfreezes(command *cobra.Command, merged, published *genesis
 	}
 }
 
-func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Duration) (unfreezeEpoch uint64, successions []certificate.Succession, _ error) {
+func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Duration) (_ *bcrv1.ListSeriesResponse, successions []certificate.Succession, _ error) {
 	registry, err := f.newClient()
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	defer registry.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -88,7 +137,7 @@ func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Dur
 	listed, listErr := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
 	filter, filterErr := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err := cmp.Or(listErr, filterErr); err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	// The certificate of any verdict has the successions.
 	certified, err := registry.NewCertificateService().CertifyBook(ctx,
@@ -97,5 +146,5 @@ func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Dur
 		err = nil
 	}
 	successions, parseErr := certificate.SuccessionsFromProto(certified.GetCertificate().GetSuccessions())
-	return listed.GetUnfreezeEpoch(), successions, cmp.Or(err, parseErr)
+	return listed, successions, cmp.Or(err, parseErr)
 }

@@ -40,15 +40,23 @@ func unfreezeRegistry(command *cobra.Command, flags *clusterFlags, request *bcrv
 	if err := cmp.Or(attestorsErr, genesisErr); err != nil {
 		return err
 	}
+	listed, err := flags.fetchSeries(command.Context())
+	if err != nil {
+		return err
+	}
 	if err := callAdmin(command, flags, "The registry is unfrozen", bcrv1connect.AdminServiceClient.Unfreeze, request); err != nil {
 		return err
 	}
-	if err := flags.editGenesis(command, func(document *genesis.Genesis) error {
+	document, err := flags.editGenesisWithUnfreezes(command, listed, func(document *genesis.Genesis) error {
 		document.AddUnfreeze(genesis.Unfreeze{LastGoodHeight: request.GetLastGoodHeight(), Attestors: attestors})
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		return fmt.Errorf("the registry is unfrozen, but its genesis file is unchanged; repeat the command with --genesis set to a writable copy: %w", err)
 	}
-	_, err := fmt.Fprintf(command.ErrOrStderr(), "%s now records the unfreeze. Publish it to everyone who verifies evidence or certificates.\n", flags.genesisPath)
+	if err := checkUnfreezes(document, flags.genesisPath, listed); err != nil {
+		return fmt.Errorf("the registry is unfrozen, and the genesis file records that, but do not publish it yet: %w", err)
+	}
+	_, err = fmt.Fprintf(command.ErrOrStderr(), "%s now records the unfreeze. Publish it to everyone who verifies evidence or certificates.\n", flags.genesisPath)
 	return err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -88,6 +89,37 @@ func TestRotationNeedsTheGenesisFileOfAnUnfreeze(t *testing.T) {
 	freezeRegistry(t, cluster)
 	unfreezeRegistry(cluster, 2)
 	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the unfreeze to attestor epoch 2").Unfreezes, 1)
+}
+
+func TestEveryUnfreezeReachesTheGenesisFile(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	freezeRegistry(t, cluster)
+	unfreezeRegistry(cluster, 2)
+	var conflicting [2]ledger.SignedCheckpoint
+	for index := range conflicting {
+		signed := &conflicting[index]
+		signed.Checkpoint = getChain().SignCheckpoint(externalHistory.eventCount).Checkpoint
+		signed.AttestorEpoch, signed.HeaderHash[0] = 2, byte(index)
+		signed.Attestations = []ledger.Attestation{signed.Sign(getChain().Keys[0])}
+	}
+	_, err := cluster.client.SubmitConflict(t.Context(), &bcrv1.SubmitConflictRequest{First: conflicting[0].ToProto(), Second: conflicting[1].ToProto()})
+	require.NoError(t, err)
+	require.NoError(t, cluster.Genesis.Save(cluster.Layout.GenesisPath())) // It has no unfreeze.
+	cluster.runCommand("unfreeze", "--last-good-height", 3, "--epoch", 3, "--threshold", 1, getChain().Attestors.ToProto().GetPublicKeys()[0])
+	incomplete, err := genesis.Load(cluster.Layout.GenesisPath())
+	require.NoError(t, err)
+	require.Len(t, incomplete.Unfreezes, 2)
+
+	require.NoError(t, cluster.Genesis.Save(cluster.Layout.GenesisPath()))
+	cluster.runCommand("remove", 3)
+	afterRemoval, err := genesis.Load(cluster.Layout.GenesisPath())
+	require.NoError(t, err)
+	require.Equal(t, incomplete.Unfreezes, afterRemoval.Unfreezes)
+
+	incomplete.Unfreezes, incomplete.SignerChanges = incomplete.Unfreezes[1:], afterRemoval.SignerChanges
+	cluster.Genesis = incomplete
+	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the unfreeze to attestor epoch 2").Unfreezes, 2)
 }
 
 // rotateWithPublishedGenesis moves the updated genesis file away, and expects a rotation to need it. It returns the rotated genesis.

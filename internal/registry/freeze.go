@@ -100,7 +100,7 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 }
 
 // isRepeatedUnfreeze reports whether an earlier unfreeze has installed attestors with lastGoodHeight. One from before rules
-// version 4 has not stored its set, which is the current one or else has signed the next rotation.
+// version 4 has not stored its set, which is the current one or else has signed the last message of its epoch, if there is one.
 func (t *transaction) isRepeatedUnfreeze(attestors ledger.AttestorSet, lastGoodHeight uint64) (bool, error) {
 	index := slices.IndexFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
 		return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == lastGoodHeight
@@ -112,8 +112,40 @@ func (t *transaction) isRepeatedUnfreeze(attestors ledger.AttestorSet, lastGoodH
 	if installed.GetEpoch() == attestors.Epoch || t.rulesVersion < 4 {
 		return proto.Equal(installed, attestors.ToProto()), nil
 	}
-	rotation, err := t.FindRotationFrom(attestors.Epoch)
-	return rotation != nil && attestors.VerifyRotation(t.settings.source.ID, *rotation) == nil, err
+	signed, err := t.FindLastSignedMessage(attestors.Epoch)
+	return err == nil && (signed == nil || signed.Verify(attestors) == nil), err
+}
+
+// SignedMessage is a committed rotation or checkpoint.
+type SignedMessage struct {
+	Description  string
+	Attestations []ledger.Attestation
+	Verify       func(ledger.AttestorSet) error
+}
+
+// FindLastSignedMessage returns the rotation that ended the attestor epoch, or else its last checkpoint. It returns nil if there
+// is neither, in which case no evidence of the registry has signatures of epoch.
+func (r *reader) FindLastSignedMessage(epoch uint64) (*SignedMessage, error) {
+	sourceID := r.settings.source.ID
+	rotation, err := r.FindRotationFrom(epoch)
+	if err != nil {
+		return nil, err
+	}
+	if rotation != nil {
+		verify := func(attestors ledger.AttestorSet) error { return attestors.VerifyRotation(sourceID, *rotation) }
+		return &SignedMessage{"the next rotation", rotation.Attestations, verify}, nil
+	}
+	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(epoch), UpperBound: checkpointTable.makeKey(epoch + 1)})
+	if err != nil {
+		return nil, r.database.recordFailure(err)
+	}
+	defer iterator.Close()
+	if !iterator.Last() {
+		return nil, r.database.recordFailure(iterator.Error())
+	}
+	checkpoint, err := r.loadSignedCheckpoint(epoch, readNumber(iterator.Key()[1:], 1))
+	verify := func(attestors ledger.AttestorSet) error { return attestors.VerifyCheckpoint(sourceID, checkpoint) }
+	return &SignedMessage{"that epoch's last checkpoint", checkpoint.Attestations, verify}, err
 }
 
 // FindRotationFrom returns the rotation that ended the attestor epoch, or nil.
@@ -148,3 +180,16 @@ func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
 
 // ListRevocations returns the revocation of each unfreeze, oldest first. The caller must not modify them.
 func (v *View) ListRevocations() []*registrypb.Revocation { return v.settings.revocations }
+
+func (v *View) listUnfreezes() (records []*bcrv1.UnfreezeRecord) {
+	for _, revocation := range v.settings.revocations {
+		record := &bcrv1.UnfreezeRecord{
+			AttestorEpoch: revocation.GetAttestorEpoch(), LastGoodHeight: revocation.GetLastGoodHeight(), Attestors: proto.CloneOf(revocation.GetAttestors()),
+		}
+		if record.GetAttestorEpoch() == v.AttestorEpoch() {
+			record.Attestors = v.Attestors().ToProto()
+		}
+		records = append(records, record)
+	}
+	return records
+}

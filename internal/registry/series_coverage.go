@@ -194,6 +194,7 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 	}
 	response := &bcrv1.ListSeriesResponse{
 		CommitIndex: uint64(v.CommitIndex()), RegistryEpoch: v.Epoch(), ClockMs: uint64(v.ClockMs()), UnfreezeEpoch: v.UnfreezeEpoch(), Frozen: v.IsFrozen(),
+		Unfreezes: v.listUnfreezes(),
 	}
 	if checkpoint, ok := v.LatestCheckpoint(); ok {
 		response.Checkpoint = checkpoint.ToProto()

@@ -2,12 +2,10 @@ package backup
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -50,54 +48,23 @@ func addUnfreezes(document, published *genesis.Genesis, view *registry.View) (er
 
 // findRecord returns the first of records for an unfreeze whose attestors have made the last signatures of epoch that view has.
 func findRecord(records []genesis.Unfreeze, epoch, lastGoodHeight uint64, view *registry.View) (genesis.Unfreeze, error) {
-	signed, err := findLastSignedMessage(epoch, view)
+	signed, err := view.FindLastSignedMessage(epoch)
 	if err != nil {
 		return genesis.Unfreeze{}, err
 	}
 	for _, record := range records {
-		if record.Attestors.Epoch == epoch && record.LastGoodHeight == lastGoodHeight && (signed == nil || signed.verify(record.Attestors) == nil) {
+		if record.Attestors.Epoch == epoch && record.LastGoodHeight == lastGoodHeight && (signed == nil || signed.Verify(record.Attestors) == nil) {
 			return record, nil
 		}
 	}
 	var requirement string
 	if signed != nil {
-		requirement = "; COUNT of those keys must be among the signers of " + signed.description + ":"
-		for _, attestation := range signed.attestations {
+		requirement = "; COUNT of those keys must be among the signers of " + signed.Description + ":"
+		for _, attestation := range signed.Attestations {
 			requirement += " " + hexutil.Encode(attestation.PublicKey)
 		}
 	}
 	return genesis.Unfreeze{}, fmt.Errorf("the backup lacks the attestors of an earlier release's unfreeze to attestor epoch %d: set --genesis to the file "+
 		`that bcr cluster unfreeze updated, or to a copy of the old genesis file whose "unfreezes" list has that command's values: `+
 		`{"last_good_height": %d, "attestors": {"epoch": %[1]d, "threshold": COUNT, "public_keys": ["PUBLIC_KEY", ...]}}%[3]s`, epoch, lastGoodHeight, requirement)
-}
-
-// signedMessage is a committed rotation or checkpoint.
-type signedMessage struct {
-	description  string
-	attestations []ledger.Attestation
-	verify       func(ledger.AttestorSet) error
-}
-
-// findLastSignedMessage returns the rotation that ended epoch, or else its last checkpoint. It returns nil if an unfreeze ended
-// epoch before its first checkpoint, in which case no evidence of the registry has signatures of epoch.
-func findLastSignedMessage(epoch uint64, view *registry.View) (*signedMessage, error) {
-	sourceID := view.Source().ID
-	rotation, err := view.FindRotationFrom(epoch)
-	if err != nil {
-		return nil, err
-	}
-	if rotation != nil {
-		verify := func(attestors ledger.AttestorSet) error { return attestors.VerifyRotation(sourceID, *rotation) }
-		return &signedMessage{"the next rotation", rotation.Attestations, verify}, nil
-	}
-	found, err := view.FindCheckpointThrough(epoch, math.MaxUint64)
-	if err != nil && apierror.ReasonOf(err) != apierror.NotFound {
-		return nil, err
-	}
-	if err != nil || found.GetCheckpoint().GetCheckpoint().GetAttestorEpoch() != epoch {
-		return nil, nil
-	}
-	checkpoint, err := ledger.SignedCheckpointFromProto(found.GetCheckpoint())
-	verify := func(attestors ledger.AttestorSet) error { return attestors.VerifyCheckpoint(sourceID, checkpoint) }
-	return &signedMessage{"that epoch's last checkpoint", checkpoint.Attestations, verify}, err
 }

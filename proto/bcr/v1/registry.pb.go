@@ -1572,6 +1572,8 @@ type ListSeriesResponse struct {
 	// The attestor epoch that the latest unfreeze started, or 0.
 	UnfreezeEpoch uint64 `protobuf:"varint,6,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
 	Frozen        bool   `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Oldest first.
+	Unfreezes     []*UnfreezeRecord `protobuf:"bytes,8,rep,name=unfreezes,proto3" json:"unfreezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1657,75 @@ func (x *ListSeriesResponse) GetFrozen() bool {
 	return false
 }
 
+func (x *ListSeriesResponse) GetUnfreezes() []*UnfreezeRecord {
+	if x != nil {
+		return x.Unfreezes
+	}
+	return nil
+}
+
+type UnfreezeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The attestor epoch that the unfreeze started.
+	AttestorEpoch  uint64 `protobuf:"varint,1,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
+	LastGoodHeight uint64 `protobuf:"varint,2,opt,name=last_good_height,json=lastGoodHeight,proto3" json:"last_good_height,omitempty"`
+	// Absent if the unfreeze preceded rules version 4, and its attestors have been replaced.
+	Attestors     *AttestorSet `protobuf:"bytes,3,opt,name=attestors,proto3" json:"attestors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfreezeRecord) Reset() {
+	*x = UnfreezeRecord{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfreezeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfreezeRecord) ProtoMessage() {}
+
+func (x *UnfreezeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfreezeRecord.ProtoReflect.Descriptor instead.
+func (*UnfreezeRecord) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *UnfreezeRecord) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
+}
+
+func (x *UnfreezeRecord) GetLastGoodHeight() uint64 {
+	if x != nil {
+		return x.LastGoodHeight
+	}
+	return 0
+}
+
+func (x *UnfreezeRecord) GetAttestors() *AttestorSet {
+	if x != nil {
+		return x.Attestors
+	}
+	return nil
+}
+
 type GetCheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -1668,7 +1739,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	mi := &file_bcr_v1_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1751,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[25]
+	mi := &file_bcr_v1_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1764,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{25}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetCheckpointRequest) GetConsistency() *Consistency {
@@ -1738,7 +1809,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[26]
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1821,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[26]
+	mi := &file_bcr_v1_registry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1834,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{26}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCheckpointResponse) GetCommitIndex() uint64 {
@@ -1806,7 +1877,7 @@ type GetBlockTimesRequest struct {
 
 func (x *GetBlockTimesRequest) Reset() {
 	*x = GetBlockTimesRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1889,7 @@ func (x *GetBlockTimesRequest) String() string {
 func (*GetBlockTimesRequest) ProtoMessage() {}
 
 func (x *GetBlockTimesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[27]
+	mi := &file_bcr_v1_registry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1902,7 @@ func (x *GetBlockTimesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockTimesRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockTimesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{27}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBlockTimesRequest) GetHeights() []uint64 {
@@ -1860,7 +1931,7 @@ type GetBlockTimesResponse struct {
 
 func (x *GetBlockTimesResponse) Reset() {
 	*x = GetBlockTimesResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1943,7 @@ func (x *GetBlockTimesResponse) String() string {
 func (*GetBlockTimesResponse) ProtoMessage() {}
 
 func (x *GetBlockTimesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[28]
+	mi := &file_bcr_v1_registry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1956,7 @@ func (x *GetBlockTimesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockTimesResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockTimesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBlockTimesResponse) GetTimestamps() []uint64 {
@@ -1915,7 +1986,7 @@ type GetClaimRequest struct {
 
 func (x *GetClaimRequest) Reset() {
 	*x = GetClaimRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1998,7 @@ func (x *GetClaimRequest) String() string {
 func (*GetClaimRequest) ProtoMessage() {}
 
 func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[29]
+	mi := &file_bcr_v1_registry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2011,7 @@ func (x *GetClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimRequest.ProtoReflect.Descriptor instead.
 func (*GetClaimRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{29}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetClaimRequest) GetConsistency() *Consistency {
@@ -1983,7 +2054,7 @@ type GetClaimResponse struct {
 
 func (x *GetClaimResponse) Reset() {
 	*x = GetClaimResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2066,7 @@ func (x *GetClaimResponse) String() string {
 func (*GetClaimResponse) ProtoMessage() {}
 
 func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[30]
+	mi := &file_bcr_v1_registry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2079,7 @@ func (x *GetClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClaimResponse.ProtoReflect.Descriptor instead.
 func (*GetClaimResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetClaimResponse) GetCommitIndex() uint64 {
@@ -2056,7 +2127,7 @@ type ListClaimsRequest struct {
 
 func (x *ListClaimsRequest) Reset() {
 	*x = ListClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2139,7 @@ func (x *ListClaimsRequest) String() string {
 func (*ListClaimsRequest) ProtoMessage() {}
 
 func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[31]
+	mi := &file_bcr_v1_registry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2152,7 @@ func (x *ListClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{31}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListClaimsRequest) GetConsistency() *Consistency {
@@ -2168,7 +2239,7 @@ type ListClaimsResponse struct {
 
 func (x *ListClaimsResponse) Reset() {
 	*x = ListClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2251,7 @@ func (x *ListClaimsResponse) String() string {
 func (*ListClaimsResponse) ProtoMessage() {}
 
 func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[32]
+	mi := &file_bcr_v1_registry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2264,7 @@ func (x *ListClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{32}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListClaimsResponse) GetCommitIndex() uint64 {
@@ -2230,7 +2301,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2313,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[33]
+	mi := &file_bcr_v1_registry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2326,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{33}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListMembersRequest) GetConsistency() *Consistency {
@@ -2297,7 +2368,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2380,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[34]
+	mi := &file_bcr_v1_registry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2393,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{34}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListMembersResponse) GetCommitIndex() uint64 {
@@ -2356,7 +2427,7 @@ type StreamMembersRequest struct {
 
 func (x *StreamMembersRequest) Reset() {
 	*x = StreamMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2439,7 @@ func (x *StreamMembersRequest) String() string {
 func (*StreamMembersRequest) ProtoMessage() {}
 
 func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[35]
+	mi := &file_bcr_v1_registry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2452,7 @@ func (x *StreamMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMembersRequest.ProtoReflect.Descriptor instead.
 func (*StreamMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{35}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamMembersRequest) GetConsistency() *Consistency {
@@ -2411,7 +2482,7 @@ type StreamMembersResponse struct {
 
 func (x *StreamMembersResponse) Reset() {
 	*x = StreamMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2494,7 @@ func (x *StreamMembersResponse) String() string {
 func (*StreamMembersResponse) ProtoMessage() {}
 
 func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[36]
+	mi := &file_bcr_v1_registry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2507,7 @@ func (x *StreamMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMembersResponse.ProtoReflect.Descriptor instead.
 func (*StreamMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{36}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamMembersResponse) GetCommitIndex() uint64 {
@@ -2470,7 +2541,7 @@ type GetBodyRequest struct {
 
 func (x *GetBodyRequest) Reset() {
 	*x = GetBodyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2553,7 @@ func (x *GetBodyRequest) String() string {
 func (*GetBodyRequest) ProtoMessage() {}
 
 func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[37]
+	mi := &file_bcr_v1_registry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2566,7 @@ func (x *GetBodyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyRequest.ProtoReflect.Descriptor instead.
 func (*GetBodyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{37}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBodyRequest) GetConsistency() *Consistency {
@@ -2523,7 +2594,7 @@ type GetBodyResponse struct {
 
 func (x *GetBodyResponse) Reset() {
 	*x = GetBodyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2606,7 @@ func (x *GetBodyResponse) String() string {
 func (*GetBodyResponse) ProtoMessage() {}
 
 func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[38]
+	mi := &file_bcr_v1_registry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2619,7 @@ func (x *GetBodyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBodyResponse.ProtoReflect.Descriptor instead.
 func (*GetBodyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{38}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetBodyResponse) GetCommitIndex() uint64 {
@@ -2576,7 +2647,7 @@ type GetAbsenceProofRequest struct {
 
 func (x *GetAbsenceProofRequest) Reset() {
 	*x = GetAbsenceProofRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2659,7 @@ func (x *GetAbsenceProofRequest) String() string {
 func (*GetAbsenceProofRequest) ProtoMessage() {}
 
 func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[39]
+	mi := &file_bcr_v1_registry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2672,7 @@ func (x *GetAbsenceProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{39}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetAbsenceProofRequest) GetConsistency() *Consistency {
@@ -2637,7 +2708,7 @@ type MemberProof struct {
 
 func (x *MemberProof) Reset() {
 	*x = MemberProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2720,7 @@ func (x *MemberProof) String() string {
 func (*MemberProof) ProtoMessage() {}
 
 func (x *MemberProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[40]
+	mi := &file_bcr_v1_registry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2733,7 @@ func (x *MemberProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProof.ProtoReflect.Descriptor instead.
 func (*MemberProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{40}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MemberProof) GetIndex() uint32 {
@@ -2698,7 +2769,7 @@ type AbsenceProof struct {
 
 func (x *AbsenceProof) Reset() {
 	*x = AbsenceProof{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2781,7 @@ func (x *AbsenceProof) String() string {
 func (*AbsenceProof) ProtoMessage() {}
 
 func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[41]
+	mi := &file_bcr_v1_registry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2794,7 @@ func (x *AbsenceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceProof.ProtoReflect.Descriptor instead.
 func (*AbsenceProof) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{41}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AbsenceProof) GetMemberCount() uint32 {
@@ -2758,7 +2829,7 @@ type GetAbsenceProofResponse struct {
 
 func (x *GetAbsenceProofResponse) Reset() {
 	*x = GetAbsenceProofResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2841,7 @@ func (x *GetAbsenceProofResponse) String() string {
 func (*GetAbsenceProofResponse) ProtoMessage() {}
 
 func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[42]
+	mi := &file_bcr_v1_registry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2854,7 @@ func (x *GetAbsenceProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAbsenceProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAbsenceProofResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{42}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetAbsenceProofResponse) GetCommitIndex() uint64 {
@@ -2817,7 +2888,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2900,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[43]
+	mi := &file_bcr_v1_registry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2913,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{43}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetBalanceRequest) GetConsistency() *Consistency {
@@ -2871,7 +2942,7 @@ type GetBalanceResponse struct {
 
 func (x *GetBalanceResponse) Reset() {
 	*x = GetBalanceResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2954,7 @@ func (x *GetBalanceResponse) String() string {
 func (*GetBalanceResponse) ProtoMessage() {}
 
 func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[44]
+	mi := &file_bcr_v1_registry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2967,7 @@ func (x *GetBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceResponse.ProtoReflect.Descriptor instead.
 func (*GetBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{44}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetBalanceResponse) GetCommitIndex() uint64 {
@@ -2929,7 +3000,7 @@ type GetSupplyRequest struct {
 
 func (x *GetSupplyRequest) Reset() {
 	*x = GetSupplyRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3012,7 @@ func (x *GetSupplyRequest) String() string {
 func (*GetSupplyRequest) ProtoMessage() {}
 
 func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[45]
+	mi := &file_bcr_v1_registry_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3025,7 @@ func (x *GetSupplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyRequest.ProtoReflect.Descriptor instead.
 func (*GetSupplyRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{45}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetSupplyRequest) GetConsistency() *Consistency {
@@ -2978,7 +3049,7 @@ type GetSupplyResponse struct {
 
 func (x *GetSupplyResponse) Reset() {
 	*x = GetSupplyResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3061,7 @@ func (x *GetSupplyResponse) String() string {
 func (*GetSupplyResponse) ProtoMessage() {}
 
 func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[46]
+	mi := &file_bcr_v1_registry_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3074,7 @@ func (x *GetSupplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSupplyResponse.ProtoReflect.Descriptor instead.
 func (*GetSupplyResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{46}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetSupplyResponse) GetCommitIndex() uint64 {
@@ -3054,7 +3125,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3137,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[47]
+	mi := &file_bcr_v1_registry_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3150,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{47}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetVerdictRequest) GetConsistency() *Consistency {
@@ -3120,7 +3191,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3203,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[48]
+	mi := &file_bcr_v1_registry_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3216,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{48}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetVerdictResponse) GetCommitIndex() uint64 {
@@ -3174,7 +3245,7 @@ type BatchGetVerdictsRequest struct {
 
 func (x *BatchGetVerdictsRequest) Reset() {
 	*x = BatchGetVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3257,7 @@ func (x *BatchGetVerdictsRequest) String() string {
 func (*BatchGetVerdictsRequest) ProtoMessage() {}
 
 func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[49]
+	mi := &file_bcr_v1_registry_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3270,7 @@ func (x *BatchGetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{49}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchGetVerdictsRequest) GetConsistency() *Consistency {
@@ -3234,7 +3305,7 @@ type BatchGetVerdictsResponse struct {
 
 func (x *BatchGetVerdictsResponse) Reset() {
 	*x = BatchGetVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3317,7 @@ func (x *BatchGetVerdictsResponse) String() string {
 func (*BatchGetVerdictsResponse) ProtoMessage() {}
 
 func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[50]
+	mi := &file_bcr_v1_registry_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3330,7 @@ func (x *BatchGetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{50}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
@@ -3291,7 +3362,7 @@ type ListVerdictClaimsRequest struct {
 
 func (x *ListVerdictClaimsRequest) Reset() {
 	*x = ListVerdictClaimsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3374,7 @@ func (x *ListVerdictClaimsRequest) String() string {
 func (*ListVerdictClaimsRequest) ProtoMessage() {}
 
 func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[51]
+	mi := &file_bcr_v1_registry_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3387,7 @@ func (x *ListVerdictClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{51}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListVerdictClaimsRequest) GetConsistency() *Consistency {
@@ -3368,7 +3439,7 @@ type ListVerdictClaimsResponse struct {
 
 func (x *ListVerdictClaimsResponse) Reset() {
 	*x = ListVerdictClaimsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3451,7 @@ func (x *ListVerdictClaimsResponse) String() string {
 func (*ListVerdictClaimsResponse) ProtoMessage() {}
 
 func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[52]
+	mi := &file_bcr_v1_registry_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3464,7 @@ func (x *ListVerdictClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictClaimsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{52}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListVerdictClaimsResponse) GetCommitIndex() uint64 {
@@ -3442,7 +3513,7 @@ type GetGapsRequest struct {
 
 func (x *GetGapsRequest) Reset() {
 	*x = GetGapsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3525,7 @@ func (x *GetGapsRequest) String() string {
 func (*GetGapsRequest) ProtoMessage() {}
 
 func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[53]
+	mi := &file_bcr_v1_registry_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3538,7 @@ func (x *GetGapsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsRequest.ProtoReflect.Descriptor instead.
 func (*GetGapsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{53}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetGapsRequest) GetConsistency() *Consistency {
@@ -3526,7 +3597,7 @@ type GetGapsResponse struct {
 
 func (x *GetGapsResponse) Reset() {
 	*x = GetGapsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3609,7 @@ func (x *GetGapsResponse) String() string {
 func (*GetGapsResponse) ProtoMessage() {}
 
 func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[54]
+	mi := &file_bcr_v1_registry_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3622,7 @@ func (x *GetGapsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGapsResponse.ProtoReflect.Descriptor instead.
 func (*GetGapsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{54}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetGapsResponse) GetCommitIndex() uint64 {
@@ -3591,7 +3662,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3674,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[55]
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3687,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{55}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetHistoryRequest) GetConsistency() *Consistency {
@@ -3666,7 +3737,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3749,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3762,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HistoryEvent) GetEvent() *Event {
@@ -3742,7 +3813,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3825,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3838,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetHistoryResponse) GetCommitIndex() uint64 {
@@ -3849,7 +3920,7 @@ type StreamVerdictsRequest struct {
 
 func (x *StreamVerdictsRequest) Reset() {
 	*x = StreamVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3932,7 @@ func (x *StreamVerdictsRequest) String() string {
 func (*StreamVerdictsRequest) ProtoMessage() {}
 
 func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3945,7 @@ func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StreamVerdictsRequest) GetWallets() []string {
@@ -3921,7 +3992,7 @@ type VerdictChange struct {
 
 func (x *VerdictChange) Reset() {
 	*x = VerdictChange{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4004,7 @@ func (x *VerdictChange) String() string {
 func (*VerdictChange) ProtoMessage() {}
 
 func (x *VerdictChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4017,7 @@ func (x *VerdictChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictChange.ProtoReflect.Descriptor instead.
 func (*VerdictChange) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *VerdictChange) GetWallets() []string {
@@ -4024,7 +4095,7 @@ type StreamVerdictsResponse struct {
 
 func (x *StreamVerdictsResponse) Reset() {
 	*x = StreamVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4107,7 @@ func (x *StreamVerdictsResponse) String() string {
 func (*StreamVerdictsResponse) ProtoMessage() {}
 
 func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4120,7 @@ func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StreamVerdictsResponse) GetCommitIndex() uint64 {
@@ -4095,7 +4166,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4178,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4191,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
 }
 
 type GetReplicaStatusResponse struct {
@@ -4154,7 +4225,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4237,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4250,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -4299,7 +4370,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4382,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4395,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -4353,7 +4424,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4436,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4449,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -4411,7 +4482,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4494,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4507,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -4478,7 +4549,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4561,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4574,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -4550,7 +4621,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4633,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4646,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -4753,7 +4824,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x11ListSeriesRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12;\n" +
 	"\x17after_checkpoint_height\x18\x02 \x01(\x04H\x00R\x15afterCheckpointHeight\x88\x01\x01B\x1a\n" +
-	"\x18_after_checkpoint_height\"\x94\x02\n" +
+	"\x18_after_checkpoint_height\"\xca\x02\n" +
 	"\x12ListSeriesResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12&\n" +
 	"\x06series\x18\x02 \x03(\v2\x0e.bcr.v1.SeriesR\x06series\x122\n" +
@@ -4763,7 +4834,12 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0eregistry_epoch\x18\x04 \x01(\x04R\rregistryEpoch\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12%\n" +
 	"\x0eunfreeze_epoch\x18\x06 \x01(\x04R\runfreezeEpoch\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\bR\x06frozen\"\xb3\x01\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x124\n" +
+	"\tunfreezes\x18\b \x03(\v2\x16.bcr.v1.UnfreezeRecordR\tunfreezes\"\x94\x01\n" +
+	"\x0eUnfreezeRecord\x12%\n" +
+	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
+	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x121\n" +
+	"\tattestors\x18\x03 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xb3\x01\n" +
 	"\x14GetCheckpointRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eattestor_epoch\x18\x02 \x01(\x04R\rattestorEpoch\x12\x16\n" +
@@ -5055,7 +5131,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(EventMark)(0),                    // 0: bcr.v1.EventMark
 	(ReplicaRole)(0),                  // 1: bcr.v1.ReplicaRole
@@ -5084,220 +5160,224 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*GetRegistryResponse)(nil),       // 24: bcr.v1.GetRegistryResponse
 	(*ListSeriesRequest)(nil),         // 25: bcr.v1.ListSeriesRequest
 	(*ListSeriesResponse)(nil),        // 26: bcr.v1.ListSeriesResponse
-	(*GetCheckpointRequest)(nil),      // 27: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 28: bcr.v1.GetCheckpointResponse
-	(*GetBlockTimesRequest)(nil),      // 29: bcr.v1.GetBlockTimesRequest
-	(*GetBlockTimesResponse)(nil),     // 30: bcr.v1.GetBlockTimesResponse
-	(*GetClaimRequest)(nil),           // 31: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),          // 32: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),         // 33: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),        // 34: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),        // 35: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),       // 36: bcr.v1.ListMembersResponse
-	(*StreamMembersRequest)(nil),      // 37: bcr.v1.StreamMembersRequest
-	(*StreamMembersResponse)(nil),     // 38: bcr.v1.StreamMembersResponse
-	(*GetBodyRequest)(nil),            // 39: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),           // 40: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),    // 41: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),               // 42: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),              // 43: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),   // 44: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),         // 45: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),        // 46: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),          // 47: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),         // 48: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),         // 49: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),        // 50: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),   // 51: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),  // 52: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),  // 53: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil), // 54: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),            // 55: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),           // 56: bcr.v1.GetGapsResponse
-	(*GetHistoryRequest)(nil),         // 57: bcr.v1.GetHistoryRequest
-	(*HistoryEvent)(nil),              // 58: bcr.v1.HistoryEvent
-	(*GetHistoryResponse)(nil),        // 59: bcr.v1.GetHistoryResponse
-	(*StreamVerdictsRequest)(nil),     // 60: bcr.v1.StreamVerdictsRequest
-	(*VerdictChange)(nil),             // 61: bcr.v1.VerdictChange
-	(*StreamVerdictsResponse)(nil),    // 62: bcr.v1.StreamVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),   // 63: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 64: bcr.v1.GetReplicaStatusResponse
-	(*StreamDecisionsRequest)(nil),    // 65: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 66: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 67: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 68: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 69: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),               // 70: bcr.v1.ErrorReport
-	(*Claim)(nil),                     // 71: bcr.v1.Claim
-	(*EventProof)(nil),                // 72: bcr.v1.EventProof
-	(*Settlement)(nil),                // 73: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 74: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 75: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 76: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 77: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 78: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 79: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 80: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 81: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 82: bcr.v1.Series
-	(*SealedClaim)(nil),               // 83: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 84: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 85: bcr.v1.Event
-	(*Position)(nil),                  // 86: bcr.v1.Position
-	(*Policy)(nil),                    // 87: bcr.v1.Policy
-	(*Verdict)(nil),                   // 88: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 89: bcr.v1.HeightRange
-	(VerdictKind)(0),                  // 90: bcr.v1.VerdictKind
-	(VerdictReason)(0),                // 91: bcr.v1.VerdictReason
-	(*Replica)(nil),                   // 92: bcr.v1.Replica
-	(*Cursor)(nil),                    // 93: bcr.v1.Cursor
-	(*Decision)(nil),                  // 94: bcr.v1.Decision
-	(*GetHealthRequest)(nil),          // 95: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),    // 96: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),         // 97: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),   // 98: bcr.v1.ReportReadinessResponse
+	(*UnfreezeRecord)(nil),            // 27: bcr.v1.UnfreezeRecord
+	(*GetCheckpointRequest)(nil),      // 28: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 29: bcr.v1.GetCheckpointResponse
+	(*GetBlockTimesRequest)(nil),      // 30: bcr.v1.GetBlockTimesRequest
+	(*GetBlockTimesResponse)(nil),     // 31: bcr.v1.GetBlockTimesResponse
+	(*GetClaimRequest)(nil),           // 32: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),          // 33: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),         // 34: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),        // 35: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),        // 36: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),       // 37: bcr.v1.ListMembersResponse
+	(*StreamMembersRequest)(nil),      // 38: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),     // 39: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),            // 40: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),           // 41: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),    // 42: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),               // 43: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),              // 44: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),   // 45: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),         // 46: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),        // 47: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),          // 48: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),         // 49: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),         // 50: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),        // 51: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),   // 52: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),  // 53: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),  // 54: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil), // 55: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),            // 56: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),           // 57: bcr.v1.GetGapsResponse
+	(*GetHistoryRequest)(nil),         // 58: bcr.v1.GetHistoryRequest
+	(*HistoryEvent)(nil),              // 59: bcr.v1.HistoryEvent
+	(*GetHistoryResponse)(nil),        // 60: bcr.v1.GetHistoryResponse
+	(*StreamVerdictsRequest)(nil),     // 61: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),             // 62: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),    // 63: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),   // 64: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),  // 65: bcr.v1.GetReplicaStatusResponse
+	(*StreamDecisionsRequest)(nil),    // 66: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),   // 67: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),        // 68: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),               // 69: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),       // 70: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),               // 71: bcr.v1.ErrorReport
+	(*Claim)(nil),                     // 72: bcr.v1.Claim
+	(*EventProof)(nil),                // 73: bcr.v1.EventProof
+	(*Settlement)(nil),                // 74: bcr.v1.Settlement
+	(*Transfer)(nil),                  // 75: bcr.v1.Transfer
+	(*Watermark)(nil),                 // 76: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),          // 77: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                  // 78: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),          // 79: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                // 80: bcr.v1.Checkpoint
+	(*Limits)(nil),                    // 81: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),        // 82: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                    // 83: bcr.v1.Series
+	(*AttestorSet)(nil),               // 84: bcr.v1.AttestorSet
+	(*SealedClaim)(nil),               // 85: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                  // 86: bcr.v1.ClaimStatus
+	(*Event)(nil),                     // 87: bcr.v1.Event
+	(*Position)(nil),                  // 88: bcr.v1.Position
+	(*Policy)(nil),                    // 89: bcr.v1.Policy
+	(*Verdict)(nil),                   // 90: bcr.v1.Verdict
+	(*HeightRange)(nil),               // 91: bcr.v1.HeightRange
+	(VerdictKind)(0),                  // 92: bcr.v1.VerdictKind
+	(VerdictReason)(0),                // 93: bcr.v1.VerdictReason
+	(*Replica)(nil),                   // 94: bcr.v1.Replica
+	(*Cursor)(nil),                    // 95: bcr.v1.Cursor
+	(*Decision)(nil),                  // 96: bcr.v1.Decision
+	(*GetHealthRequest)(nil),          // 97: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),    // 98: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),         // 99: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),   // 100: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	5,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	70,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	71,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	72,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	73,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	72,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	74,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	75,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	76,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	76,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	76,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	77,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	71,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	72,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	73,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	74,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	73,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	75,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	76,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	77,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	77,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	77,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	78,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	2,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	78,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	79,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	80,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	79,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	80,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	81,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	23,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	81,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	82,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	2,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	82,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	79,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	2,   // 21: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	76,  // 22: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	77,  // 23: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
-	2,   // 24: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	83,  // 25: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
-	2,   // 26: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	84,  // 27: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	83,  // 28: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
-	2,   // 29: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 30: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	2,   // 31: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 32: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
-	2,   // 33: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	2,   // 34: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 35: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	85,  // 36: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	42,  // 37: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	42,  // 38: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	43,  // 39: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	2,   // 40: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	2,   // 41: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	2,   // 42: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 43: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	88,  // 44: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	2,   // 45: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 46: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	88,  // 47: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	2,   // 48: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 49: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	2,   // 50: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 51: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	89,  // 52: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	86,  // 53: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
-	2,   // 54: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 55: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	85,  // 56: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	0,   // 57: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
-	58,  // 58: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	89,  // 59: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	87,  // 60: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	90,  // 61: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	91,  // 62: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	85,  // 63: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	61,  // 64: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	1,   // 65: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	92,  // 66: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	92,  // 67: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	93,  // 68: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	94,  // 69: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	68,  // 70: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	6,   // 71: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	8,   // 72: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	10,  // 73: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	12,  // 74: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	14,  // 75: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	16,  // 76: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	18,  // 77: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	20,  // 78: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	22,  // 79: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	25,  // 80: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	27,  // 81: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	29,  // 82: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	31,  // 83: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	33,  // 84: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	35,  // 85: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	37,  // 86: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	39,  // 87: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	41,  // 88: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	45,  // 89: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	47,  // 90: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	49,  // 91: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	51,  // 92: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	53,  // 93: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	55,  // 94: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	57,  // 95: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	63,  // 96: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	95,  // 97: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	96,  // 98: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	3,   // 99: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	65,  // 100: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	60,  // 101: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	67,  // 102: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	7,   // 103: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	9,   // 104: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	11,  // 105: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	13,  // 106: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	15,  // 107: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	17,  // 108: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	19,  // 109: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	21,  // 110: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	24,  // 111: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	26,  // 112: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	28,  // 113: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	30,  // 114: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	32,  // 115: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	34,  // 116: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	36,  // 117: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	38,  // 118: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	40,  // 119: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	44,  // 120: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	46,  // 121: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	48,  // 122: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	50,  // 123: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	52,  // 124: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	54,  // 125: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	56,  // 126: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	59,  // 127: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	64,  // 128: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	97,  // 129: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	98,  // 130: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	4,   // 131: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	66,  // 132: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	62,  // 133: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	69,  // 134: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	103, // [103:135] is the sub-list for method output_type
-	71,  // [71:103] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	83,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	80,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	27,  // 21: bcr.v1.ListSeriesResponse.unfreezes:type_name -> bcr.v1.UnfreezeRecord
+	84,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
+	2,   // 23: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
+	77,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	78,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	2,   // 26: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
+	85,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	2,   // 28: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	85,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	2,   // 31: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	87,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	2,   // 33: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	87,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	2,   // 35: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	2,   // 36: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	88,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	87,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	43,  // 39: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	43,  // 40: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	44,  // 41: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	2,   // 42: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	2,   // 43: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	2,   // 44: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	90,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	2,   // 47: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	90,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	2,   // 50: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 51: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	2,   // 52: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 53: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	91,  // 54: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	88,  // 55: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	2,   // 56: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	89,  // 57: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	87,  // 58: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	0,   // 59: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
+	59,  // 60: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	91,  // 61: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	89,  // 62: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	92,  // 63: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	93,  // 64: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	87,  // 65: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	62,  // 66: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	1,   // 67: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	94,  // 68: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	94,  // 69: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	95,  // 70: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	96,  // 71: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	69,  // 72: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	6,   // 73: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	8,   // 74: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	10,  // 75: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	12,  // 76: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	14,  // 77: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	16,  // 78: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	18,  // 79: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	20,  // 80: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	22,  // 81: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	25,  // 82: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	28,  // 83: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	30,  // 84: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	32,  // 85: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	34,  // 86: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	36,  // 87: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	38,  // 88: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	40,  // 89: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	42,  // 90: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	46,  // 91: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	48,  // 92: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	50,  // 93: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	52,  // 94: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	54,  // 95: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	56,  // 96: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	58,  // 97: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	64,  // 98: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	97,  // 99: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	98,  // 100: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	3,   // 101: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	66,  // 102: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	61,  // 103: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	68,  // 104: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	7,   // 105: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	9,   // 106: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	11,  // 107: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	13,  // 108: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	15,  // 109: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	17,  // 110: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	19,  // 111: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	21,  // 112: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	24,  // 113: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	26,  // 114: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	29,  // 115: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	31,  // 116: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	33,  // 117: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	35,  // 118: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	37,  // 119: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	39,  // 120: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	41,  // 121: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	45,  // 122: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	47,  // 123: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	49,  // 124: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	51,  // 125: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	53,  // 126: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	55,  // 127: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	57,  // 128: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	60,  // 129: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	65,  // 130: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	99,  // 131: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	100, // 132: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	4,   // 133: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	67,  // 134: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	63,  // 135: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	70,  // 136: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	105, // [105:137] is the sub-list for method output_type
+	73,  // [73:105] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -5316,16 +5396,16 @@ func file_bcr_v1_registry_proto_init() {
 		(*Consistency_Stale)(nil),
 	}
 	file_bcr_v1_registry_proto_msgTypes[23].OneofWrappers = []any{}
-	file_bcr_v1_registry_proto_msgTypes[27].OneofWrappers = []any{}
 	file_bcr_v1_registry_proto_msgTypes[28].OneofWrappers = []any{}
-	file_bcr_v1_registry_proto_msgTypes[31].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[29].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
