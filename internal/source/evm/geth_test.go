@@ -1,9 +1,9 @@
 package evm
 
 import (
-	"fmt"
+	"crypto/ecdsa"
 	"math/big"
-	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -21,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/prover"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -41,30 +42,25 @@ func assemblePool() []byte {
 
 // startGeth returns a node that serves JSON-RPC at url, with a pending liquidation of each borrower.
 func startGeth(t *testing.T, borrowers ...common.Address) (backend *gethsimulated.Backend, url string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	port := listener.Addr().(*net.TCPAddr).Port
-	require.NoError(t, listener.Close())
-	key, err := crypto.GenerateKey()
-	require.NoError(t, err)
-	accounts := types.GenesisAlloc{
-		crypto.PubkeyToAddress(key.PublicKey): {Balance: big.NewInt(params.Ether)},
-		aavePool:                              {Code: assemblePool()},
+	address := netip.MustParseAddrPort(devnettest.FindFreeAddress(t))
+	// Each transaction has its own sender: the pool can leave a sender's second one queued forever if it arrives during a reset.
+	keys, accounts := make([]*ecdsa.PrivateKey, len(borrowers)), types.GenesisAlloc{aavePool: {Code: assemblePool()}}
+	for index := range keys {
+		key, err := crypto.GenerateKey()
+		require.NoError(t, err)
+		keys[index], accounts[crypto.PubkeyToAddress(key.PublicKey)] = key, types.Account{Balance: big.NewInt(params.Ether)}
 	}
 	backend = gethsimulated.NewBackend(accounts, func(config *node.Config, _ *ethconfig.Config) {
-		config.HTTPHost, config.HTTPPort, config.HTTPModules = "127.0.0.1", port, []string{"eth"}
+		config.HTTPHost, config.HTTPPort, config.HTTPModules = address.Addr().String(), int(address.Port()), []string{"eth"}
 	})
 	t.Cleanup(func() { require.NoError(t, backend.Close()) })
-	for nonce, borrower := range borrowers {
-		call := &types.LegacyTx{Nonce: uint64(nonce), To: &aavePool, Gas: 100_000, GasPrice: big.NewInt(10 * params.GWei), Data: common.LeftPadBytes(borrower[:], 32)}
-		signed := types.MustSignNewTx(key, types.LatestSigner(params.AllDevChainProtocolChanges), call)
+	for index, borrower := range borrowers {
+		gasPrice := big.NewInt(int64(10+len(borrowers)-index) * params.GWei) // A block has the highest price first.
+		call := &types.LegacyTx{To: &aavePool, Gas: 100_000, GasPrice: gasPrice, Data: common.LeftPadBytes(borrower[:], 32)}
+		signed := types.MustSignNewTx(keys[index], types.LatestSigner(params.AllDevChainProtocolChanges), call)
 		require.NoError(t, backend.Client().SendTransaction(t.Context(), signed))
 	}
-	require.Eventually(t, func() bool { // The pool promotes transactions in the background.
-		nonce, err := backend.Client().PendingNonceAt(t.Context(), crypto.PubkeyToAddress(key.PublicKey))
-		return err == nil && nonce == uint64(len(borrowers))
-	}, time.Minute, 10*time.Millisecond)
-	return backend, fmt.Sprintf("http://127.0.0.1:%d", port)
+	return backend, "http://" + address.String()
 }
 
 func TestLiquidationOnGethIsProvenOnceFinalized(t *testing.T) {
