@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // backupIdleTimeout ends the stream of a replica that answers probes while its disk hangs. It allows for the replica to wait
@@ -44,7 +45,8 @@ func (c *Client) ReadBackup(ctx context.Context, token string, handle func(*bcrv
 		}
 		failure := limitToOneURL(err, convertError(err, target.getURL().Host))
 		failures = append(failures, failure)
-		if !apierror.IsRetryable(failure) || len(failures) == len(c.replicas.urls) || !discard() || !target.selectNextReplica(ctx) {
+		isRetryable := apierror.IsRetryable(target.limitDenialToOneReplica(bcrv1connect.AdminServiceStreamBackupProcedure, failure, false))
+		if !isRetryable || len(failures) == len(c.replicas.urls) || !discard() || !target.selectNextReplica(ctx) {
 			return nil, errors.Join(failures...)
 		}
 	}

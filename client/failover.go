@@ -264,7 +264,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		if len(misconfigured) == len(r.replicas.urls) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
-		failure = limitToOneURL(err, failure)
+		failure = target.limitDenialToOneReplica(request.Spec().Procedure, limitToOneURL(err, failure), mayBeApplied)
 		if !apierror.IsRetryable(failure) || !target.selectNextReplica(ctx) || time.Now().After(retryDeadline) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
@@ -338,6 +338,16 @@ func limitToOneURL(cause error, failure *apierror.Error) *apierror.Error {
 		return failure
 	}
 	return apierror.New(apierror.Unavailable, "%v", failure)
+}
+
+// limitDenialToOneReplica makes the refusal of an operator token retryable until each replica was tried, because replicas expect
+// different tokens during a rotation. For the same reason, it says nothing about an earlier attempt that may be applied.
+func (f *failover) limitDenialToOneReplica(procedure string, failure *apierror.Error, mayBeApplied bool) *apierror.Error {
+	isTokenDenied := failure.Reason == apierror.PermissionDenied && strings.HasPrefix(procedure, "/"+bcrv1connect.AdminServiceName)
+	if isTokenDenied && (mayBeApplied || f.failureCount+1 < len(f.replicas.urls)) {
+		return apierror.New(apierror.Unavailable, "%v", failure)
+	}
+	return failure
 }
 
 // isRefusal reports whether err is a replica's or proxy's statement that the attempt never takes effect.

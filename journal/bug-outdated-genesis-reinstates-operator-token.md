@@ -6,7 +6,7 @@ Found by an independent tester, which was a model. Reproduction: `unfreeze-reins
 
 **Cause.** The token's hash was only in that file, and a replica could not tell an earlier hash from a later one.
 
-**Fix.** The rotation gives each replica directory a marker of the retired hash, and a replica that starts with a new hash writes one for its previous hash.
+**Fix.** The rotation gives each replica directory a marker of the retired hash, and a replica that starts with a new hash writes a similar one for its previous hash.
 With a retired hash in its genesis file, a replica serves clients but refuses every operator command.
 
 **Test.** `TestOutdatedGenesisDoesNotReinstateOperatorToken`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 )
 
 const memberPollInterval = 250 * time.Millisecond
@@ -14,12 +15,12 @@ const memberPollInterval = 250 * time.Millisecond
 func (n *node) loadMarkers() (err error) {
 	markers, tokenHash := n.identity.Markers, n.identity.Genesis.OperatorTokenHash
 	if n.knownMemberIDs, err = markers.ListMembers(); err == nil {
-		n.isOperatorTokenRetired, err = markers.IsTokenRetired(tokenHash)
+		n.tokenStates, err = markers.LoadTokenStates(tokenHash)
 	}
 	if err != nil {
 		return fmt.Errorf("read the markers: %w", err)
 	}
-	if n.isOperatorTokenRetired {
+	if n.tokenStates[tokenHash] != provision.TokenUsable {
 		n.config.Logger.Error("the genesis file has a retired operator token, so the replica refuses the operator's commands; " +
 			"install the current file, or run bcr rotate token")
 	} else if err := markers.RecordToken(tokenHash); err != nil {

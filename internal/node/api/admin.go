@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,18 +18,6 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
-
-// checkOperatorToken compares hashes, of which the expected one is public, so timing reveals nothing.
-func (s *Server) checkOperatorToken(header http.Header) error {
-	if s.config.IsOperatorTokenRetired {
-		return apierror.New(apierror.PermissionDenied, "the replica's genesis file has a retired operator token: install the current file, or run bcr rotate token")
-	}
-	token, ok := strings.CutPrefix(header.Get("Authorization"), "Bearer ")
-	if !ok || sha256.Sum256([]byte(token)) != s.config.Genesis.OperatorTokenHash {
-		return apierror.New(apierror.PermissionDenied, `the header "Authorization: Bearer TOKEN" must hold the operator's token`)
-	}
-	return nil
-}
 
 // proposeOperatorCommand commits command under the id in the request's header. Without one, the replica chooses the id, which
 // covers the delays after the request's arrival.

@@ -21,9 +21,10 @@ const markerDirectory = "markers"
 
 // The kinds of marker.
 const (
-	memberMarker       = "member-"
-	usedTokenMarker    = "used-token-"
-	retiredTokenMarker = "retired-token-"
+	memberMarker        = "member-"
+	usedTokenMarker     = "used-token-"
+	replacedTokenMarker = "replaced-token-"
+	retiredTokenMarker  = "retired-token-"
 )
 
 // Markers is the path prefix of one replica's markers. It includes the registry id and the restored epoch, because a new
@@ -90,18 +91,47 @@ func (m Markers) RecordMembers(ids ...uint64) error {
 	return m.recordValues(memberMarker, values...)
 }
 
-// IsTokenRetired reports whether another operator token has replaced the one with tokenHash.
-func (m Markers) IsTokenRetired(tokenHash common.Hash) (bool, error) {
-	retired, err := m.listValues(retiredTokenMarker)
-	return slices.Contains(retired, tokenHash.Hex()), err
+// TokenState is what a replica's markers say about an operator token. Replicas exchange its values.
+type TokenState byte
+
+const (
+	// TokenUsable means that no marker excludes the token.
+	TokenUsable TokenState = iota
+	// TokenReplaced means that the replica has run with the token, and later with another one, which need not be newer.
+	TokenReplaced
+	// TokenRetired means that bcr rotate token has replaced the token.
+	TokenRetired
+)
+
+// LoadTokenStates returns the state of each operator token that is not usable, for a replica that starts with tokenHash.
+func (m Markers) LoadTokenStates(tokenHash common.Hash) (map[common.Hash]TokenState, error) {
+	used, usedErr := m.listValues(usedTokenMarker)
+	replaced, replacedErr := m.listValues(replacedTokenMarker)
+	retired, retiredErr := m.listValues(retiredTokenMarker)
+	if !slices.Contains(slices.Concat(replaced, retired), tokenHash.Hex()) { // Otherwise the genesis file is outdated.
+		replaced = append(replaced, slices.DeleteFunc(used, func(value string) bool { return value == tokenHash.Hex() })...)
+	}
+	states := map[common.Hash]TokenState{}
+	for _, value := range replaced {
+		states[common.HexToHash(value)] = TokenReplaced
+	}
+	for _, value := range retired {
+		states[common.HexToHash(value)] = TokenRetired
+	}
+	return states, cmp.Or(usedErr, replacedErr, retiredErr)
 }
 
-// RecordToken retires the operator token of every earlier call, except that with tokenHash. It covers a rotation of which
-// the replica has received only the genesis file.
+// RetireToken records that bcr rotate token has replaced the operator token with tokenHash.
+func (m Markers) RetireToken(tokenHash common.Hash) error {
+	return m.recordValues(retiredTokenMarker, tokenHash.Hex())
+}
+
+// RecordToken marks the operator token of every earlier call as replaced, except that with tokenHash. It covers a rotation of
+// which the replica has received only the genesis file.
 func (m Markers) RecordToken(tokenHash common.Hash) error {
 	used, err := m.listValues(usedTokenMarker)
 	earlier := slices.DeleteFunc(used, func(value string) bool { return value == tokenHash.Hex() })
-	return cmp.Or(err, m.recordValues(retiredTokenMarker, earlier...), m.recordValues(usedTokenMarker, tokenHash.Hex()))
+	return cmp.Or(err, m.recordValues(replacedTokenMarker, earlier...), m.recordValues(usedTokenMarker, tokenHash.Hex()))
 }
 
 // listMarkers returns the markers of each replica directory in l, including those in the hosts' files, and the ids of l's own.
@@ -152,7 +182,7 @@ func buildRetiredTokenFiles(layout Layout) (files []filesystem.File, _ error) {
 func copyMarkers(layout Layout, destination Markers, registryID common.Hash) error {
 	markers, _, err := layout.listMarkers(registryID)
 	for _, origin := range markers {
-		for _, kind := range []string{memberMarker, retiredTokenMarker} {
+		for _, kind := range []string{memberMarker, replacedTokenMarker, retiredTokenMarker} {
 			values, listErr := origin.listValues(kind)
 			err = cmp.Or(err, listErr, destination.recordValues(kind, values...))
 		}

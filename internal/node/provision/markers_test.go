@@ -26,9 +26,9 @@ func TestMarkersReachNewReplicaDirectoriesButNoRestoredRegistry(t *testing.T) {
 		ids, err := markers.ListMembers()
 		require.NoError(t, err)
 		require.Equal(t, expectedIDs, ids)
-		isRetired, err := markers.IsTokenRetired(original.OperatorTokenHash)
+		states, err := markers.LoadTokenStates(original.OperatorTokenHash)
 		require.NoError(t, err)
-		require.Equal(t, expectsRetiredToken, isRetired)
+		require.Equal(t, expectsRetiredToken, states[original.OperatorTokenHash] == provision.TokenRetired)
 	}
 	require.NoError(t, provision.AddReplica(layout, genesis.Replica{ID: 3, PeerAddress: "three.test:7501", ClientURL: "https://three.test:7401"}))
 	requireMarkers(1, nil, false)

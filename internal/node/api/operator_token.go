@@ -1,0 +1,165 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	// methodGetTokenState takes the hash of an operator token, and returns one byte with its provision.TokenState.
+	methodGetTokenState                 = "token.state"
+	tokenPollInterval, tokenPollTimeout = 100 * time.Millisecond, 2 * time.Second
+
+	retiredTokenMessage = "the replica's genesis file has a retired operator token: install the current file, or run bcr rotate token"
+)
+
+// tokenVerdict is what a replica knows about the operator token of its genesis file. After an old disk image, only its peers
+// know of a rotation, so it asks them after each start.
+type tokenVerdict int32
+
+const (
+	tokenUnverified tokenVerdict = iota
+	// tokenDisputed means that at least half of the replicas that answered have replaced the token.
+	tokenDisputed
+	// tokenVerified and tokenRetired last until the process ends, so a rolling rotation affects a replica only at its restart.
+	tokenVerified
+	tokenRetired
+)
+
+func (v tokenVerdict) isFinal() bool { return v >= tokenVerified }
+
+// TokenConfig holds what the markers say about operator tokens.
+type TokenConfig struct {
+	// States has the state of each token at the replica's start.
+	States map[common.Hash]provision.TokenState
+	// Markers records a retirement that a peer reports.
+	Markers provision.Markers
+	Logger  *slog.Logger
+}
+
+// checkOperatorToken compares hashes, of which the expected one is public, so timing reveals nothing.
+func (s *Server) checkOperatorToken(request *http.Request) error {
+	token, ok := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
+	if !ok || sha256.Sum256([]byte(token)) != s.config.Genesis.OperatorTokenHash {
+		if ok && s.getTokenVerdict() == tokenRetired { // It may be the current token, which another replica accepts.
+			return apierror.New(apierror.Unavailable, retiredTokenMessage)
+		}
+		return apierror.New(apierror.PermissionDenied, `the header "Authorization: Bearer TOKEN" must hold the operator's token`)
+	}
+	switch verdict := s.verifyToken(request.Context()); {
+	case verdict == tokenRetired, verdict == tokenDisputed:
+		return apierror.New(apierror.PermissionDenied, retiredTokenMessage)
+	case verdict == tokenUnverified && request.URL.Path != bcrv1connect.AdminServiceVouchProcedure: // Vouch is for a lack of quorum.
+		return cmp.Or[error](s.config.Replica.GetStatus().Refusal,
+			apierror.New(apierror.NoQuorum, "no majority of the voters has confirmed the operator token since the replica started"))
+	default:
+		return nil
+	}
+}
+
+// getTokenVerdict returns a final verdict, or tokenUnverified.
+func (s *Server) getTokenVerdict() tokenVerdict {
+	if s.config.Tokens.States[s.config.Genesis.OperatorTokenHash] != provision.TokenUsable {
+		return tokenRetired
+	}
+	return tokenVerdict(s.finalTokenVerdict.Load())
+}
+
+func (s *Server) handleGetTokenState(_ context.Context, _ uint64, request []byte) ([]byte, error) {
+	return []byte{byte(s.config.Tokens.States[common.BytesToHash(request)])}, nil
+}
+
+// waitForTokenVerdict polls the peers until the verdict is final or ctx ends.
+func (s *Server) waitForTokenVerdict(ctx context.Context) {
+	for !s.verifyToken(ctx).isFinal() {
+		if wait.Sleep(ctx, tokenPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// verifyToken polls the peers unless the verdict is final.
+func (s *Server) verifyToken(ctx context.Context) tokenVerdict {
+	if verdict := s.getTokenVerdict(); verdict.isFinal() {
+		return verdict
+	}
+	var voters []uint64
+	status := s.config.Replica.GetStatus()
+	if status.Recovered { // Until then, the membership may be that of an old disk.
+		voters = status.Membership.GetVoters()
+	}
+	verdict := decideTokenVerdict(s.fetchTokenStates(ctx, status.Membership.Members), voters)
+	if !verdict.isFinal() {
+		return verdict
+	}
+	if s.finalTokenVerdict.CompareAndSwap(int32(tokenUnverified), int32(verdict)) && verdict == tokenRetired {
+		s.config.Tokens.Logger.Error(retiredTokenMessage)
+		if err := s.config.Tokens.Markers.RetireToken(s.config.Genesis.OperatorTokenHash); err != nil {
+			s.config.Tokens.Logger.Error("cannot record the retired operator token; make the replica directory writable", "error", err)
+		}
+	}
+	return s.getTokenVerdict()
+}
+
+// fetchTokenStates returns the state of this replica's token at this replica and at each of members that answers.
+func (s *Server) fetchTokenStates(ctx context.Context, members []replica.Member) map[uint64]provision.TokenState {
+	ctx, cancel := context.WithTimeout(ctx, tokenPollTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(members), func(member replica.Member) bool { return member.ID == s.config.Transport.ID() })
+	responses := make([][]byte, len(peers))
+	var calls sync.WaitGroup
+	for index, peer := range peers {
+		calls.Go(func() { // A peer without an answer does not count.
+			responses[index], _ = s.config.Transport.Call(ctx, peer.ID, lanes.Raft, methodGetTokenState, s.config.Genesis.OperatorTokenHash[:])
+		})
+	}
+	calls.Wait()
+	states := map[uint64]provision.TokenState{s.config.Transport.ID(): provision.TokenUsable}
+	for index, response := range responses {
+		if len(response) == 1 {
+			states[peers[index].ID] = provision.TokenState(response[0])
+		}
+	}
+	return states
+}
+
+// decideTokenVerdict accepts a retirement from any replica, because it originates in bcr rotate token. A replica with an outdated
+// genesis file can report the current token as replaced, so that state is put to a vote.
+func decideTokenVerdict(states map[uint64]provision.TokenState, voters []uint64) tokenVerdict {
+	replacedCount, voterCount := 0, 0
+	for id, state := range states {
+		if state == provision.TokenRetired {
+			return tokenRetired
+		}
+		if state == provision.TokenReplaced {
+			replacedCount++
+		}
+		if slices.Contains(voters, id) {
+			voterCount++
+		}
+	}
+	switch {
+	case 2*replacedCount >= len(states):
+		return tokenDisputed
+	case 2*voterCount > len(voters):
+		return tokenVerified
+	default:
+		return tokenUnverified
+	}
+}
