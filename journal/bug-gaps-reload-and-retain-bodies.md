@@ -23,6 +23,6 @@ that it kept aliased their bodies, so each call that waited for a worker held me
 
 **Cost.** One copy of each listed event that comes from a body. Not measured.
 
-**Not tested.** By the code, a call keeps its worker while its replica fetches a missing body from a peer.
+A call also [kept its worker during the fetch of a missing body](bug-body-fetch-holds-read-worker.md).
 
 **Failed attempts.** None.

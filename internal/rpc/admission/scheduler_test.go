@@ -47,7 +47,7 @@ func TestDesignatedAccountsHaveWorkersThatNoHostCanTake(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		keeperCtx := newHandlerContext(ctx, gate, principal{name: "keeper", isDesignated: true})
-		require.NoError(t, RunLargeTask(keeperCtx, func(yield func() error) error { return yield() }))
+		require.NoError(t, RunLargeTask(keeperCtx, func(yield func() error, _ Suspender) error { return yield() }))
 		require.ErrorIs(t, RunTask(newHandlerContext(ctx, gate, principal{name: "host"}), nil), errCallerLeft)
 	})
 }

@@ -56,6 +56,11 @@ func (s *Syncer) GetBody(ctx context.Context, reference Reference) ([]byte, erro
 	return nil, apierror.New(apierror.Unavailable, "%v", err)
 }
 
+// GetLocalBody is GetBody without the fetch.
+func (s *Syncer) GetLocalBody(claimID common.Hash) ([]byte, error) {
+	return s.config.Store.Get(claimID)
+}
+
 // repairQueuedBodies empties queuedRepairs. A body that is queued repeatedly is fetched until it is stored, and then only read.
 func (s *Syncer) repairQueuedBodies(ctx context.Context) (lastFailure error) {
 	for range len(s.queuedRepairs) {
