@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,13 +30,16 @@ type History struct {
 	Wallet      common.Address
 	Filter      *claim.Filter
 	FirstHeight uint64
-	// ThroughHeight is nil for the height of the latest committed checkpoint.
+	// ThroughHeight is nil for the height of the latest committed checkpoint, without the blocks that a series is about to claim.
 	ThroughHeight *uint64
 	// Bond and WindowMs apply to each new claim. Zero stands for the registry's minimum, which for the bond depends
 	// on the claim's size.
 	Bond, WindowMs uint64
-	// MinBond is the least that a zero Bond stands for.
-	MinBond uint64
+	// MinBond and MinWindowMs are the least that a zero Bond and WindowMs stand for. Existing claims and series then need only
+	// these, whatever the registry's minimums have become.
+	MinBond, MinWindowMs uint64
+	// MaxLagMs is how long a checkpoint is left to a series that has not claimed it yet. Zero stands for the default max_lag.
+	MaxLagMs uint64
 	// MayOmitProvenEvents lets a claim be signed although the registry already holds an event that it omits. It loses its bond.
 	MayOmitProvenEvents bool
 	// IgnoresSeries also claims the heights that only a series covers.
@@ -54,7 +58,8 @@ type History struct {
 var ErrRenewalDeferred = errors.New("the newest heights were not claimed, because an earlier claim of the account is open")
 
 // ClaimHistory seals claims over the ranges of history that no final claim, series or open claim of this account covers
-// with at least the same bond and window. On an error it also returns the claims that it has sealed.
+// with at least the same bond and window. One claim spans several ranges if that locks no more than separate claims would.
+// On an error it also returns the claims that it has sealed.
 func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) (seals []*bcrv1.SubmitClaimResponse, _ error) {
 	for {
 		added, err := a.claimGaps(ctx, source, &history)
@@ -71,11 +76,15 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 	if err != nil {
 		return nil, err
 	}
+	throughHeight, err := a.client.FindThroughHeight(ctx, *history, registry)
+	if err != nil {
+		return nil, err
+	}
+	history.ThroughHeight = &throughHeight
 	scope, err := history.getScope(registry)
 	if err != nil {
 		return nil, err
 	}
-	history.ThroughHeight = new(scope.ThroughHeight)
 	gapsRequest, startTime := history.newGapsRequest(registry, &scope, a.Address()), time.Now()
 	gaps, err := a.client.GetGaps(ctx, gapsRequest)
 	if history.gapsDuration != nil {
@@ -88,30 +97,66 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 	if err != nil {
 		return nil, err
 	}
-	plan := claimPlan{registry: registry, windowMs: cmp.Or(history.WindowMs, limits.MinWindowMs), mayOmitProvenEvents: history.MayOmitProvenEvents}
-	plan.gapsRequest = gapsRequest
-	plan.getBond = func(proven claim.ProvenMembers) uint64 {
-		return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(scope.Filter, proven.GetMembersSize())))
+	plan := claimPlan{registry: registry, mayOmitProvenEvents: history.MayOmitProvenEvents, gapsRequest: gapsRequest}
+	plan.windowMs = cmp.Or(history.WindowMs, max(history.MinWindowMs, limits.MinWindowMs))
+	plan.getMinBond = func(membersSize int) uint64 { return limits.GetMinBond(scope.Filter, membersSize) }
+	plan.getBond = func(membersSize int) uint64 {
+		return cmp.Or(history.Bond, max(history.MinBond, plan.getMinBond(membersSize)))
+	}
+	groups, err := a.groupGaps(ctx, history, registry, scope, gaps.GetRanges())
+	if err != nil {
+		return nil, err
 	}
 	var seals []*bcrv1.SubmitClaimResponse
-	fullScope := scope
-	for _, gap := range gaps.GetRanges() {
-		scope.FromHeight, scope.ThroughHeight = gap.GetFromHeight(), gap.GetThroughHeight()
-		if history.DefersRenewal && scope.FromHeight > fullScope.FromHeight && scope.ThroughHeight == fullScope.ThroughHeight {
-			if plan.renewedClaim, err = a.findRenewedClaim(ctx, *history, scope.FromHeight); err != nil {
-				return seals, err
-			}
-		}
+	for _, plan.gapGroup = range groups {
 		if plan.firstUnseenSequence = registry.GetClaimCount() + 1; len(seals) > 0 {
 			plan.firstUnseenSequence = seals[len(seals)-1].GetSequence() + 1
 		}
-		gapSeals, err := a.claimRanges(ctx, source, scope, plan)
-		seals = append(seals, gapSeals...)
+		groupSeals, err := a.claimRanges(ctx, source, scope, plan)
+		seals = append(seals, groupSeals...)
 		if err != nil {
 			return seals, err
 		}
 	}
 	return seals, nil
+}
+
+// gapGroup is ranges that need a claim, of which one claim may span several.
+type gapGroup struct {
+	gaps []*bcrv1.HeightRange
+	// renewedClaim, unless nil, is an open claim that defers the only gap, unless the two have too many members for one claim.
+	renewedClaim *bcrv1.Claim
+}
+
+// groupGaps divides the gaps of history, which lie in scope, into groups.
+func (a *Account) groupGaps(
+	ctx context.Context, history *History, registry *bcrv1.GetRegistryResponse, scope claim.Scope, gaps []*bcrv1.HeightRange,
+) (groups []gapGroup, _ error) {
+	var renewals []gapGroup
+	if last := len(gaps) - 1; history.DefersRenewal && last >= 0 &&
+		gaps[last].GetFromHeight() > scope.FromHeight && gaps[last].GetThroughHeight() == scope.ThroughHeight {
+		renewedClaim, err := a.findRenewedClaim(ctx, *history, gaps[last].GetFromHeight())
+		if err != nil {
+			return nil, err
+		}
+		if renewedClaim != nil {
+			gaps, renewals = gaps[:last], []gapGroup{{gaps[last:], renewedClaim}}
+		}
+	}
+	groupSize := max(len(gaps), 1)
+	if history.MayOmitProvenEvents && len(gaps) > 1 { // An event between two gaps must not make a claim false.
+		positions, err := a.client.listProvenPositions(ctx, registry, &scope)
+		if err != nil {
+			return nil, err
+		}
+		if len(positions) > 0 {
+			groupSize = 1
+		}
+	}
+	for group := range slices.Chunk(gaps, groupSize) {
+		groups = append(groups, gapGroup{gaps: group})
+	}
+	return append(groups, renewals...), nil
 }
 
 func (h History) newGapsRequest(registry *bcrv1.GetRegistryResponse, scope *claim.Scope, account common.Address) *bcrv1.GetGapsRequest {
@@ -125,7 +170,7 @@ func (h History) newGapsRequest(registry *bcrv1.GetRegistryResponse, scope *clai
 			Filter:      scope.Filter.ToEncodedProto(),
 			FirstHeight: scope.FromHeight,
 			MinBond:     cmp.Or(h.Bond, h.MinBond),
-			MinWindowMs: h.WindowMs,
+			MinWindowMs: cmp.Or(h.WindowMs, h.MinWindowMs),
 			Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: scope.ThroughHeight},
 		},
 	}
@@ -167,34 +212,46 @@ func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServ
 	if err != nil {
 		return nil, err
 	}
-	plan := claimPlan{registry: registry, windowMs: windowMs, getBond: func(claim.ProvenMembers) uint64 { return bond }}
+	plan := claimPlan{registry: registry, windowMs: windowMs, getBond: func(int) uint64 { return bond }}
+	plan.gaps = []*bcrv1.HeightRange{{FromHeight: scope.FromHeight, ThroughHeight: scope.ThroughHeight}}
 	return a.claimRanges(ctx, source, scope, plan)
 }
 
 // claimPlan is what the claims over one scope have in common.
 type claimPlan struct {
+	gapGroup
 	// registry was read before the first call of a source.
 	registry            *bcrv1.GetRegistryResponse
 	windowMs            uint64
-	getBond             func(claim.ProvenMembers) uint64
 	mayOmitProvenEvents bool
-	// gapsRequest, unless nil, has returned a gap that contains the scope.
+	// getMinBond is the registry's minimum. Only a plan with several gaps needs it.
+	getBond, getMinBond func(membersSize int) uint64
+	// gapsRequest, unless nil, has returned the gaps.
 	gapsRequest *bcrv1.GetGapsRequest
-	// renewedClaim, unless nil, is an open claim that defers the scope, unless the two have too many members for one claim.
-	renewedClaim *bcrv1.Claim
 	// firstUnseenSequence, unless 0, makes the next seal conditional.
 	firstUnseenSequence uint64
 }
 
+// claimRanges seals claims with the subject and filter of scope over the gaps of plan.
 func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, plan claimPlan) ([]*bcrv1.SubmitClaimResponse, error) {
 	var seals []*bcrv1.SubmitClaimResponse
-	sources, previousMemberCount := AsSourceSet(source), uint32(0)
+	sources, lastHeight := AsSourceSet(source), plan.gaps[len(plan.gaps)-1].GetThroughHeight()
+	scope.FromHeight, scope.ThroughHeight = plan.gaps[0].GetFromHeight(), lastHeight
+	var previous *claim.Claim
 	var requiredPositions []ledger.Position // It is empty until a source has omitted a proven event.
 	for refusalCount := 0; ; {
 		statement := claim.Claim{Scope: scope, WindowMs: plan.windowMs}
 		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement, requiredPositions)
 		if err != nil {
 			return seals, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
+		}
+		throughHeight, err := plan.selectThroughHeight(clipGaps(plan.gaps, statement.FromHeight, statement.ThroughHeight), provenMembers)
+		if err != nil {
+			return seals, err
+		}
+		if throughHeight < statement.ThroughHeight {
+			scope.ThroughHeight = throughHeight
+			continue
 		}
 		if len(seals) == 0 && plan.renewedClaim != nil && plan.renewedClaim.GetMemberCount()+statement.MemberCount <= claim.MaxMembers {
 			return nil, ErrRenewalDeferred
@@ -210,10 +267,10 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 			}
 			continue
 		}
-		if len(seals) > 0 && previousMemberCount+statement.MemberCount <= claim.MaxMembers {
+		if isNeedlessSplit(previous, &statement) {
 			return seals, fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
 		}
-		statement.Bond = plan.getBond(provenMembers)
+		statement.Bond = plan.getBond(claim.ProvenMembers(provenMembers).GetMembersSize())
 		seal, err := a.signAndSeal(ctx, submission{statement, provenMembers, plan.registry, plan.mayOmitProvenEvents, plan.firstUnseenSequence})
 		if IsProofRefusal(err) {
 			prover.ReportWrongAnswer()
@@ -224,11 +281,12 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 		if err != nil {
 			return seals, err
 		}
-		seals, previousMemberCount = append(seals, seal), statement.MemberCount
-		if statement.ThroughHeight == scope.ThroughHeight {
+		seals, previous = append(seals, seal), &statement
+		remaining := clipGaps(plan.gaps, statement.ThroughHeight+1, lastHeight)
+		if len(remaining) == 0 {
 			return seals, nil
 		}
-		if scope.FromHeight = statement.ThroughHeight + 1; plan.firstUnseenSequence != 0 {
+		if scope.FromHeight, scope.ThroughHeight = remaining[0].GetFromHeight(), lastHeight; plan.firstUnseenSequence != 0 {
 			plan.firstUnseenSequence = seal.GetSequence() + 1
 		}
 	}

@@ -64,7 +64,7 @@ func (a *Account) listOpenClaims(ctx context.Context, history History, minTermCo
 			if err != nil {
 				return nil, err
 			}
-			if sealed.GetClaim().GetBond() >= cmp.Or(history.Bond, history.MinBond) && sealed.GetClaim().GetWindowMs() >= history.WindowMs &&
+			if sealed.GetClaim().GetBond() >= cmp.Or(history.Bond, history.MinBond) && sealed.GetClaim().GetWindowMs() >= cmp.Or(history.WindowMs, history.MinWindowMs) &&
 				len(slices.Collect(history.Filter.FindSharedTerms(scope.Filter.Encode()))) >= minTermCount {
 				open = append(open, sealed)
 			}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,21 +37,12 @@ func (f *submitFlags) readWallets(command *cobra.Command) (wallets []common.Addr
 	return slices.Compact(wallets), invalidCount, err
 }
 
-func (f *submitFlags) claimBook(
-	command *cobra.Command, account *client.Account, source bcrv1connect.SourceServiceClient, history client.History, state *bcrv1.GetRegistryResponse,
-) error {
-	if state.GetCheckpoint() == nil {
-		return apierror.New(apierror.HeadersMissing, "the registry has no checkpoint yet")
-	}
+func (f *submitFlags) claimBook(command *cobra.Command, account *client.Account, source bcrv1connect.SourceServiceClient, history client.History) error {
 	wallets, invalidCount, err := f.readWallets(command)
 	if err != nil {
 		return err
 	}
-	report := &cliv1.BookSubmissionReport{
-		WalletCount: uint64(len(wallets)), FailedCount: invalidCount, ThroughHeight: *cmp.Or(history.ThroughHeight, &state.Checkpoint.Height),
-	}
-	history.DefersRenewal = history.ThroughHeight == nil
-	history.ThroughHeight = new(report.GetThroughHeight())
+	report := &cliv1.BookSubmissionReport{WalletCount: uint64(len(wallets)), FailedCount: invalidCount, ThroughHeight: *history.ThroughHeight}
 	fmt.Fprintf(command.ErrOrStderr(), "Claiming %d wallets with --through-height %d.\n", len(wallets), report.GetThroughHeight())
 	if err := account.ClaimBook(command.Context(), source, history, wallets, newBookRecorder(command.ErrOrStderr(), report)); err != nil {
 		return fmt.Errorf("%w; %d claims are sealed, and the same command resumes", err, report.GetClaimCount())

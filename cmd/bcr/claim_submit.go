@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/policy"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -83,8 +84,14 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 	if err != nil {
 		return err
 	}
+	throughHeight, err := registry.FindThroughHeight(command.Context(), history, state)
+	if err != nil {
+		return err
+	}
+	history.DefersRenewal = f.walletsPath != "" && history.ThroughHeight == nil
+	history.ThroughHeight = &throughHeight
 	if f.walletsPath != "" {
-		return f.claimBook(command, account, source, history, state)
+		return f.claimBook(command, account, source, history)
 	}
 	seals, err := account.ClaimHistory(command.Context(), source, history)
 	var claimIDs []string
@@ -136,10 +143,10 @@ func waitForCoveringClaims(ctx context.Context, registry *client.Client, account
 // waitForSeries returns once the series claims that cover history are no longer open.
 func waitForSeries(ctx context.Context, registry *client.Client, history client.History, state *bcrv1.GetRegistryResponse) error {
 	request := &bcrv1.GetVerdictRequest{Wallet: history.Wallet.Hex(), Policy: &bcrv1.Policy{
-		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), MinBond: history.MinBond, MinWindowMs: history.WindowMs,
+		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), MinBond: history.MinBond, MinWindowMs: history.MinWindowMs,
 		AllowNonstandard: true,
 		FirstHeight:      max(history.FirstHeight, state.GetSource().GetFirstHeight()),
-		Target:           &bcrv1.Policy_ThroughHeight{ThroughHeight: *cmp.Or(history.ThroughHeight, new(state.GetCheckpoint().GetHeight()))},
+		Target:           &bcrv1.Policy_ThroughHeight{ThroughHeight: *history.ThroughHeight},
 	}}
 	for backoff := (wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
 		response, err := registry.GetVerdict(ctx, request)
@@ -163,8 +170,8 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		Wallet:      wallet,
 		Filter:      lenderPolicy.Filter,
 		FirstHeight: lenderPolicy.FirstHeight,
-		MinBond:     max(lenderPolicy.MinBond, limits.MinBond),
-		WindowMs:    max(uint64(lenderPolicy.MinWindow.Milliseconds()), limits.MinWindowMs),
+		MinBond:     lenderPolicy.MinBond,
+		MinWindowMs: uint64(lenderPolicy.MinWindow.Milliseconds()),
 
 		MayOmitProvenEvents: f.isEmpty,
 		IgnoresSeries:       f.isEmpty,
@@ -173,10 +180,17 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 	if history.ThroughHeight == nil { // Coverage through a fixed height has no maximum age.
 		history.MaxAgeMs = uint64(lenderPolicy.MaxAge.Milliseconds())
 	}
+	if lenderPolicy.MaxLag != policy.MaxLagOff { // A series without a keeper must not let the coverage exceed max_age.
+		history.MaxLagMs = uint64(min(lenderPolicy.MaxLag, lenderPolicy.MaxAge/2).Milliseconds())
+	}
 	overrideIfSet(command, "bond", &history.Bond, f.bond)
 	overrideIfSet(command, "bond", &history.MinBond, f.bond)
 	overrideIfSet(command, "window", &history.WindowMs, uint64(f.window.Milliseconds()))
-	return history, cmp.Or(err, limits.Check(history.MinBond, history.WindowMs))
+	overrideIfSet(command, "window", &history.MinWindowMs, history.WindowMs)
+	bond, windowMs := max(history.MinBond, limits.MinBond), max(history.MinWindowMs, limits.MinWindowMs)
+	overrideIfSet(command, "bond", &bond, history.Bond)
+	overrideIfSet(command, "window", &windowMs, history.WindowMs)
+	return history, cmp.Or(err, limits.Check(bond, windowMs))
 }
 
 func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, claimIDs []string) error {

@@ -99,12 +99,14 @@ export class Account {
     const account = this.signer.address;
     const state = await this.client.registry.getRegistry({});
     const terms = resolveTerms(request.wallet ?? account, request, requireField(state.limits, "limits"));
-    const { ranges, provenPositions } = await findGaps(this.client, account, terms, state);
+    const { groups, provenPositions } = await findGaps(this.client, account, terms, state, request);
+    // provenPositions lacks the events between gaps.
+    const mayOmitEvents = provenPositions.length > 0 || groups.some((gaps) => gaps.length > 1);
     const claims = await prepareWithFallbacks(source, async (candidate) => {
       const prepared: PreparedClaim[] = [];
-      for (const range of ranges)
-        prepared.push(...(await prepareClaims(candidate, this.#createAuthorization(state), terms, state, range)));
-      if (provenPositions.length > 0) for (const claim of prepared) await checkProvenEvents(this.client, state, claim);
+      for (const gaps of groups)
+        prepared.push(...(await prepareClaims(candidate, this.#createAuthorization(state), terms, state, gaps)));
+      if (mayOmitEvents) for (const claim of prepared) await checkProvenEvents(this.client, state, claim);
       return prepared;
     });
     const { available } = await this.client.registry.getBalance({ account });

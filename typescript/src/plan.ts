@@ -1,6 +1,7 @@
 // Decides which claims a wallet needs, and checks what the untrusted source returns for them.
 import { create } from "@bufbuild/protobuf";
 import type { CallOptions, Client as ServiceClient } from "@connectrpc/connect";
+import { clipGaps, type Gap, type Range, selectThroughHeight } from "./claim-ranges.js";
 import type { Client } from "./client.js";
 import { RegistryError, requireField } from "./errors.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
@@ -57,14 +58,10 @@ export interface ClaimPlan {
   availableBalance: bigint;
 }
 
-interface Range {
-  fromHeight: bigint;
-  throughHeight: bigint;
-}
-
 export interface Gaps {
-  ranges: Range[];
-  /** The first events in ranges that the registry already holds. */
+  /** One claim may span several ranges of a group. */
+  groups: Gap[][];
+  /** The first events in the ranges that the registry already holds. */
   provenPositions: Position[];
 }
 
@@ -85,8 +82,17 @@ export function resolveTerms(
   return { wallet, policy, bond: getMaximum(bond, policy.minBond, limits.minBond), windowMs };
 }
 
-/** Returns the ranges on which account should post a new bond. */
-export async function findGaps(client: Client, account: string, terms: ClaimTerms, state: GetRegistryResponse): Promise<Gaps> {
+/**
+ * Returns the ranges on which account should post a new bond. Existing claims and series need the bond and window of requested
+ * and of the policy, but not the registry's minimums, which may have risen since.
+ */
+export async function findGaps(
+  client: Client,
+  account: string,
+  terms: ClaimTerms,
+  state: GetRegistryResponse,
+  requested: Partial<ClaimTerms>,
+): Promise<Gaps> {
   if (!state.checkpoint)
     throw new RegistryError(Reason.HEADERS_MISSING, "the registry has no checkpoint yet", { retryable: true });
   const { wallet } = terms;
@@ -95,8 +101,8 @@ export async function findGaps(client: Client, account: string, terms: ClaimTerm
   const policy = {
     ...terms.policy,
     firstHeight,
-    minBond: terms.bond,
-    minWindowMs: terms.windowMs,
+    minBond: getMaximum(requested.bond ?? 0n, terms.policy.minBond),
+    minWindowMs: requested.windowMs ?? terms.policy.minWindowMs,
     maxAgeMs: 0n,
     maxLagMs: 0n,
     maxLagOff: true,
@@ -114,11 +120,47 @@ export async function findGaps(client: Client, account: string, terms: ClaimTerm
   // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
   const isRecent = (range: Range) =>
     range.throughHeight === headHeight && !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
-  const unbonded = gaps.ranges.filter((range) => !openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter)));
+  const isBonded = (range: Range) => openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter));
+  const unbonded = gaps.ranges.filter((range) => !isBonded(range));
   const overdue = unbonded.filter((range) => !isRecent(range));
   const needsHead =
     overdue.length === 0 && unbonded.length > 0 && gaps.ranges.length === 1 && (await lacksOnlyHead(client, terms, unbonded[0]));
-  return { ranges: needsHead ? unbonded : overdue, provenPositions: gaps.provenPositions };
+  const ranges: Gap[] = needsHead ? unbonded : overdue;
+  const recent = overdue.length > 0 && unbonded.find(isRecent);
+  if (recent && !(await hasActiveSeries(client, policy, recent.fromHeight))) ranges.push({ ...recent, isOptional: true });
+  return { groups: groupGaps(ranges, isBonded), provenPositions: gaps.provenPositions };
+}
+
+/** Starts a new group after heights that are bonded, because submitPlan skips a claim that overlaps those. */
+function groupGaps(gaps: Gap[], isBonded: (range: Range) => boolean): Gap[][] {
+  const groups: Gap[][] = [];
+  for (const gap of gaps) {
+    const group = groups.at(-1);
+    if (group && !isBonded({ fromHeight: group[0].fromHeight, throughHeight: gap.throughHeight })) group.push(gap);
+    else groups.push([gap]);
+  }
+  return groups;
+}
+
+/** Reports whether active series with the bond and window of policy have each of its terms from fromHeight on. */
+async function hasActiveSeries(client: Client, { filter, minBond, minWindowMs }: Policy, fromHeight: bigint): Promise<boolean> {
+  if (!filter) return false;
+  const { series } = await client.registry.listSeries({});
+  const clauses = series.flatMap(({ retired, definition }) =>
+    !retired &&
+    definition &&
+    definition.bond >= minBond &&
+    definition.windowMs >= minWindowMs &&
+    (definition.firstHeight ?? 0n) <= fromHeight
+      ? (definition.filter?.clauses ?? [])
+      : [],
+  );
+  // The hash is canonical, so it is unchanged exactly if filter adds no term.
+  return (
+    clauses.length > 0 &&
+    filter.clauses.length > 0 &&
+    hashFilter({ ...filter, clauses }) === hashFilter({ ...filter, clauses: [...clauses, ...filter.clauses] })
+  );
 }
 
 /** Reports whether the verdict asks for a claim of the gap at the head, which must be the wallet's only gap. */
@@ -174,19 +216,25 @@ export async function prepareWithFallbacks(
   throw firstFailure;
 }
 
-/** Prepares claims over adjacent ranges that cover range. The source chooses only the members and where range is split. */
+/** Prepares claims that cover gaps. The source chooses only the members and where a range is split. */
 export async function prepareClaims(
   source: Source,
   authorization: Authorization,
   terms: ClaimTerms,
   state: GetRegistryResponse,
-  { fromHeight, throughHeight }: Range,
+  gaps: Gap[],
 ): Promise<PreparedClaim[]> {
   const { sourceId } = requireField(state.source, "source");
   const { attestorEpoch } = requireField(state.checkpoint, "checkpoint");
   const encoded = encodeFilter(terms.policy.filter);
   const claims: PreparedClaim[] = [];
-  while (fromHeight <= throughHeight) {
+  const { minBond } = requireField(state.limits, "limits");
+  const getBond = (packedSize: number) =>
+    getMaximum(terms.bond, minBond * BigInt(Math.floor((encoded.length + packedSize) / bytesPerMinBond)));
+  const lastHeight = gaps[gaps.length - 1].throughHeight;
+  let throughHeight = lastHeight;
+  while (gaps.length > 0 && !gaps[0].isOptional) {
+    const { fromHeight } = gaps[0];
     const scope = create(ScopeSchema, { sourceId, fromHeight, throughHeight, subject: terms.wallet, filter: { encoded } });
     const draft = { authorization, scope, bond: terms.bond, windowMs: terms.windowMs };
     const { claim, provenMembers } = await source.prepareClaim({ claim: draft, omitTypedData: true });
@@ -194,13 +242,18 @@ export async function prepareClaims(
     checkReturnedScope(returned, scope);
     scope.throughHeight = returned.throughHeight;
     const members = decodeMembers(provenMembers);
-    if ((claims.at(-1)?.members.events.length ?? Infinity) + members.events.length <= maxMemberCount) {
+    throughHeight = selectThroughHeight(clipGaps(gaps, scope), members, getBond);
+    if (throughHeight < scope.throughHeight) continue;
+    const previous = claims.at(-1);
+    if (
+      previous?.scope.throughHeight === fromHeight - 1n &&
+      previous.members.events.length + members.events.length <= maxMemberCount
+    ) {
       throw createSourceError(`split the range at height ${fromHeight} without need, which would lock another bond`);
     }
-    const sizeBond =
-      requireField(state.limits, "limits").minBond * BigInt(Math.floor((encoded.length + members.packedSize) / bytesPerMinBond));
-    claims.push({ scope, bond: getMaximum(terms.bond, sizeBond), members, provenMembers, attestorEpoch });
-    fromHeight = scope.throughHeight + 1n;
+    claims.push({ scope, bond: getBond(members.packedSize), members, provenMembers, attestorEpoch });
+    throughHeight = lastHeight;
+    gaps = clipGaps(gaps, { fromHeight: scope.throughHeight + 1n, throughHeight });
   }
   return claims;
 }

@@ -210,7 +210,8 @@ export class Session {
         wallet,
         policy: this.policy,
         bond: BigInt(bond),
-        windowMs: this.windowMs,
+        // A window that the borrower has not chosen must not disqualify claims from before a rise of the registry's minimum.
+        windowMs: String(this.windowMs) === this.fields.windowMs ? this.windowMs : undefined,
       });
       const [hasSeries, status, timestamps] = await Promise.all([
         this.#checkSeriesCoverage(this.policy),

@@ -117,8 +117,13 @@ func (c *deadlineCheck) mayChangeWith(progress *sharedProgress) bool {
 		slices.ContainsFunc(progress.gains[registry.StageOpen], isAfterEnd) || slices.ContainsFunc(progress.gains[registry.StageFinal], isAfterEnd)
 }
 
+// getNewWindowMs returns the shortest window of a new claim that counts.
+func (e *evaluation) getNewWindowMs() uint64 {
+	return max(e.policy.MinWindowMs, e.view.Limits().MinWindowMs)
+}
+
 // removeLateSpans removes the open claims that become final too late for GapsMaxAgeMs. The last openCount of walletSpans are the
-// account's open claims, each of which stays if a new claim with the policy's window would be final no sooner.
+// account's open claims, each of which stays if a new claim would be final no sooner.
 func (e *evaluation) removeLateSpans(openCount int) error {
 	selected := e.policy.getSelection(finalLayer)
 	selected.maxAgeMs = e.policy.GapsMaxAgeMs
@@ -131,7 +136,7 @@ func (e *evaluation) removeLateSpans(openCount int) error {
 	}
 	for index := len(e.walletSpans) - 1; openCount > 0; index, openCount = index-1, openCount-1 {
 		open := &e.walletSpans[index]
-		if open.MaxWindowMs <= selected.minWindowMs || e.hasActiveSeries(max(covered.nextHeight, open.ThroughHeight+1), selected) {
+		if open.MaxWindowMs <= e.getNewWindowMs() || e.hasActiveSeries(max(covered.nextHeight, open.ThroughHeight+1), selected) {
 			continue
 		}
 		deadline, err := e.reader.GetMaxDeadline(&open.Span)
@@ -140,7 +145,7 @@ func (e *evaluation) removeLateSpans(openCount int) error {
 		}
 		remainingMs := uint64(deadline - min(deadline, e.view.ClockMs()))
 		ageMs := 1000 * (e.policy.startTimestamp - min(e.policy.startTimestamp, max(covered.lastTimestamp, open.ThroughTimestamp)))
-		if remainingMs > max(selected.minWindowMs, selected.maxAgeMs-min(ageMs, selected.maxAgeMs)) {
+		if remainingMs > max(e.getNewWindowMs(), selected.maxAgeMs-min(ageMs, selected.maxAgeMs)) {
 			e.walletSpans = slices.Delete(e.walletSpans, index, index+1)
 		}
 	}

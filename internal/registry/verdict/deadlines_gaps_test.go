@@ -65,6 +65,19 @@ func TestGapsOfAnAccountIncludeExactlyItsLateClaims(t *testing.T) {
 	}
 }
 
+func TestLateClaimIsNoGapIfTheMinimumWindowIsAsLong(t *testing.T) {
+	for _, windowMs := range []uint64{50_000, lateWindowMs} {
+		lender := newAgingLender(t)
+		lender.sealClaim(0, 9, windowMs)
+		lender.state.Append(statemachine.Entry{Tick: &statemachine.Tick{StartDelayMs: 1}})
+		require.Equal(t, newRanges(0, 9), lender.getAccountGaps(t, registrytest.Borrower, 0, 90))
+		limits := lender.state.View().Limits()
+		limits.MinWindowMs = windowMs
+		lender.state.MustApply(registry.EncodeLimits(limits))
+		require.Empty(t, lender.getAccountGaps(t, registrytest.Borrower, 0, 90))
+	}
+}
+
 func TestFinalClaimWithALongWindowIsNoGapAfterARestore(t *testing.T) {
 	lender := newAgingLender(t)
 	lender.sealClaim(5, 9, 2*lateWindowMs)

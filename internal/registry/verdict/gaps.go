@@ -272,7 +272,7 @@ func (e *evaluation) loadAccountSpans(wallet, account common.Address) error {
 	for _, open := range openSpans {
 		e.walletSpans = append(e.walletSpans, span{Span: open, knownStage: registry.StageFinal})
 	}
-	if err != nil || e.policy.GapsMaxAgeMs <= e.policy.MinWindowMs { // A new claim would be too late as well.
+	if err != nil || e.policy.GapsMaxAgeMs <= e.getNewWindowMs() { // A new claim would be too late as well.
 		return err
 	}
 	return e.removeLateSpans(len(openSpans))

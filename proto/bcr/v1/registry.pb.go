@@ -3505,7 +3505,7 @@ type GetGapsRequest struct {
 	// If set, only the claims on the wallet count, and no series.
 	IgnoresSeries bool `protobuf:"varint,5,opt,name=ignores_series,json=ignoresSeries,proto3" json:"ignores_series,omitempty"`
 	// The lender's max_age, or 0. An open claim of account or of a series that becomes final too late for it does not count, if
-	// policy.min_window_ms is below both its window and this age. It applies only with account.
+	// policy.min_window_ms and the registry's minimum window are below both its window and this age. It applies only with account.
 	MaxAgeMs      uint64 `protobuf:"varint,6,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,131 @@
+package client_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// borrowerFixture is a funded account on a growing chain.
+type borrowerFixture struct {
+	*devnet.Cluster
+	registry *client.Client
+	account  *client.Account
+	source   bcrv1connect.SourceServiceClient
+	filter   *claim.Filter
+}
+
+func startBorrowerFixture(t *testing.T, keeperCount int) borrowerFixture {
+	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1, KeeperCount: keeperCount, SourceArgs: []string{"--blocks=100", "--block-interval=100ms"}})
+	registry := devnettest.NewClient(t, cluster)
+	sources, sourcesErr := client.NewSources([]string{cluster.SourceURL}, "")
+	builtin, policyErr := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, cmp.Or(sourcesErr, policyErr))
+	return borrowerFixture{cluster, registry, client.NewAccount(registry, devnettest.LoadFundedKey(t, cluster)), sources[0], builtin.Filter}
+}
+
+// claimHistory returns the first and last height of each new claim.
+func (f borrowerFixture) claimHistory(t *testing.T, source bcrv1connect.SourceServiceClient, history client.History) (bounds []uint64) {
+	seals, err := f.account.ClaimHistory(t.Context(), source, history)
+	require.NoError(t, err)
+	for _, seal := range seals {
+		response, err := f.registry.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: seal.GetClaimId()})
+		require.NoError(t, err)
+		scope := response.GetClaim().GetClaim().GetScope()
+		bounds = append(bounds, scope.GetFromHeight(), scope.GetThroughHeight())
+	}
+	return bounds
+}
+
+// waitForHead returns the checkpoint's height once it is at least minHeight.
+func (f borrowerFixture) waitForHead(t *testing.T, minHeight uint64) (height uint64) {
+	require.Eventually(t, func() bool {
+		state, _ := f.registry.GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})
+		height = state.GetCheckpoint().GetHeight()
+		return height >= minHeight
+	}, 2*time.Minute, 20*time.Millisecond)
+	return height
+}
+
+// fragmentHistory gives wallet eventCount events at middleHeight, and claims that block and those two before and after it. It
+// returns the history from middleHeight-3 through middleHeight+3.
+func (f borrowerFixture) fragmentHistory(t *testing.T, wallet common.Address, eventCount int) (_ client.History, middleHeight uint64) {
+	terms := f.filter.Terms()
+	event := ledgertest.NewEvent(terms[slices.IndexFunc(terms, func(term claim.Term) bool { return term.Slot < claim.Data0 })], wallet)
+	middleHeight, err := f.AddEvents(t.Context(), slices.Repeat([]simulated.ExtraEvent{{Contract: event.Contract, Topics: event.Topics}}, eventCount)...)
+	require.NoError(t, err)
+	f.waitForHead(t, middleHeight+3)
+	for _, height := range []uint64{middleHeight - 2, middleHeight, middleHeight + 2} {
+		f.claimHistory(t, f.source, client.History{Wallet: wallet, Filter: f.filter, FirstHeight: height, ThroughHeight: &height})
+	}
+	return client.History{Wallet: wallet, Filter: f.filter, FirstHeight: middleHeight - 3, ThroughHeight: new(middleHeight + 3)}, middleHeight
+}
+
+func TestClaimHistoryMergesGaps(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 0)
+
+	t.Run("into one claim with the events between them", func(t *testing.T) {
+		history, middle := f.fragmentHistory(t, common.Address{1}, 1)
+		seals, err := f.account.ClaimHistory(t.Context(), omittingSource{}, history)
+		require.ErrorContains(t, err, "which the registry already holds")
+		require.Empty(t, seals)
+		require.Equal(t, []uint64{middle - 3, middle + 3}, f.claimHistory(t, f.source, history))
+	})
+
+	t.Run("except across events that raise the bond by more", func(t *testing.T) {
+		history, middle := f.fragmentHistory(t, common.Address{2}, 500)
+		require.Equal(t, []uint64{middle - 3, middle - 1, middle + 1, middle + 3}, f.claimHistory(t, f.source, history))
+	})
+
+	t.Run("except across events that would make an empty claim false", func(t *testing.T) {
+		history, middle := f.fragmentHistory(t, common.Address{3}, 1)
+		history.MayOmitProvenEvents = true
+		require.Equal(t, []uint64{middle - 3, middle - 3, middle - 1, middle - 1, middle + 1, middle + 1, middle + 3, middle + 3},
+			f.claimHistory(t, omittingSource{}, history))
+	})
+}
+
+func TestClaimHistoryLeavesTheNewestBlocksToASeriesWithinMaxLag(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 1)
+	history := client.History{Wallet: common.Address{1}, Filter: f.filter, MaxLagMs: 3_600_000}
+	_, err := f.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: history.Wallet.Hex(), Policy: &bcrv1.Policy{Builtin: policy.NeverLiquidated}})
+	require.NoError(t, err)
+	observedHeight := f.waitForHead(t, 0) // The replica has recorded a head of at most this height.
+	require.Eventually(t, func() bool {
+		listed, err := f.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+		return err == nil && listed.GetSeries()[0].GetFinalHeight() >= observedHeight
+	}, 2*time.Minute, 20*time.Millisecond)
+	keeper := f.ListDaemons()[slices.IndexFunc(f.ListDaemons(), func(daemon *devnet.Process) bool { return daemon.Name == "keeper-1" })]
+	require.NoError(t, keeper.Pause())
+	t.Cleanup(func() { require.NoError(t, keeper.Resume()) })
+	headHeight := f.waitForHead(t, f.waitForHead(t, f.waitForHead(t, 0)+1)+1)
+
+	bounds := f.claimHistory(t, f.source, history)
+	require.Len(t, bounds, 2)
+	require.Less(t, bounds[1], observedHeight)
+	require.Empty(t, f.claimHistory(t, f.source, history))
+
+	overdue, otherBond := history, history
+	overdue.MaxLagMs, otherBond.Bond = 1, 2_000_000 // That is above the bond of the series.
+	for _, history := range []client.History{overdue, otherBond} {
+		bounds = f.claimHistory(t, f.source, history)
+		require.Len(t, bounds, 2)
+		require.GreaterOrEqual(t, bounds[1], headHeight)
+	}
+}

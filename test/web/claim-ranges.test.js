@@ -1,0 +1,83 @@
+// A plan bonds only the ranges that need it, with as few claims as lower its total bond.
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Account, Client, createSource, getBuiltinPolicy, Reason } from "@wuyan-lending/bcr";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { startCluster, writeLiquidations } from "./cluster.js";
+
+const temporaryDirectory = mkdtempSync(join(tmpdir(), "bcr-claim-ranges-"));
+after(() => rmSync(temporaryDirectory, { recursive: true }));
+const busyWallet = `0x${"7".repeat(40)}`;
+const eventsPath = join(temporaryDirectory, "events.jsonl");
+writeLiquidations(eventsPath, busyWallet, Array(500).fill({ height: 3 }));
+
+const cluster = await startCluster("--replicas=3", "--extra-events", eventsPath);
+const client = new Client(cluster);
+const source = createSource([cluster.sourceUrl]);
+const policy = getBuiltinPolicy("never-liquidated", 1n);
+const listFromHeights = ({ claims }) => claims.map(({ scope }) => scope.fromHeight);
+
+function createFundedAccount() {
+  const signer = privateKeyToAccount(generatePrivateKey());
+  cluster.runCommand("account", "transfer", "--to", signer.address, "--amount=5000");
+  return new Account(client, signer);
+}
+
+/** Has another account finalize a claim on each of heights. */
+function claimSingleBlocks(wallet, heights, ...flags) {
+  for (const height of heights) {
+    const range = [`--first-height=${height}`, `--through-height=${height}`];
+    cluster.runCommand("claim", "submit", "--wallet", wallet, "--bond=1000", "--wait", ...range, ...flags);
+  }
+}
+
+test("another account's claims on single blocks cost the borrower no further bond", async () => {
+  const account = createFundedAccount();
+  claimSingleBlocks(account.signer.address, [1, 3]);
+  const plan = await account.planClaims(source, { policy, bond: 1000n });
+  assert.equal(plan.totalBond, 1000n);
+  assert.equal((await account.submitPlan(plan)).length, 1);
+  assert.deepEqual((await account.planClaims(source, { policy, bond: 1000n })).claims, []);
+});
+
+test("without a series, that claim reaches the head", async () => {
+  const account = createFundedAccount();
+  claimSingleBlocks(account.signer.address, [1], "--policy=borrows");
+  const { checkpoint } = await client.registry.getRegistry({});
+  const plan = await account.planClaims(source, { policy: getBuiltinPolicy("borrows", 1n), bond: 2n, windowMs: 1000n });
+  assert.deepEqual(listFromHeights(plan), [0n]);
+  assert.ok(plan.claims[0].scope.throughHeight >= checkpoint.height);
+});
+
+test("a claim spans events between gaps only if it lists them, and they raise its bond by less than it saves", async () => {
+  const account = createFundedAccount();
+  claimSingleBlocks(busyWallet, [1, 3, 5]);
+  const request = { wallet: busyWallet, policy, bond: 1000n };
+  const emptySource = { prepareClaim: async ({ claim }) => ({ claim, provenMembers: new Uint8Array() }) };
+  await assert.rejects(account.planClaims(emptySource, request), { reason: Reason.MEMBERS_MISMATCH });
+  assert.deepEqual(listFromHeights(await account.planClaims(source, request)), [0n]);
+  assert.deepEqual(listFromHeights(await account.planClaims(source, { ...request, bond: 0n })), [0n, 4n]);
+});
+
+test("the gaps on both sides of an open claim of the account are sealed", async () => {
+  const account = createFundedAccount();
+  const { terms, claims } = await account.planClaims(source, { policy, windowMs: 3_600_000n });
+  const scope = { ...claims[0].scope, fromHeight: 5n, throughHeight: 5n };
+  await account.submitPlan({ terms, claims: [{ ...claims[0], scope }] });
+  const plan = await account.planClaims(source, { policy });
+  assert.deepEqual(listFromHeights(plan), [0n, 6n]);
+  assert.equal((await account.submitPlan(plan)).length, 2);
+});
+
+test("raised limits apply only to new claims", async () => {
+  const account = createFundedAccount();
+  cluster.runCommand("claim", "submit", "--wallet", account.signer.address, "--through-height=20", "--wait");
+  const tokenFlag = `--token-file=${cluster.dataDirectory}/operator.token`;
+  cluster.runCommand("cluster", "set-limits", "--min-bond=777", "--min-window=1h", tokenFlag);
+  const plan = await account.planClaims(source, { policy });
+  assert.deepEqual([listFromHeights(plan), plan.totalBond, plan.terms.windowMs], [[21n], 777n, 3_600_000n]);
+  assert.deepEqual(listFromHeights(await account.planClaims(source, { policy, bond: 777n })), [0n]);
+});
