@@ -14,4 +14,6 @@
 - **Cost:** if five replicas stop, one stays down and one has a torn last record, the others now wait for the fifth or for one `bcr cluster vouch`. They have the same disks and
   messages as in the loss above, so no protocol can proceed in one case and wait in the other. A replica with a torn log still joins a running majority unaided.
 - **Changed test:** `TestTornLastRecordsRecoverUnaided` required that unsafe recovery of four of five. It now has six of seven, and `TestOneVouchEndsTheWaitOfATornLogForALostVoter` has the former case.
-- **Failed attempts:** none.
+- **Failed attempt:** once every voter had replied, the replicas still proceeded below an index that a damaged log knew to be committed (`unrefillable-log-drops-committed-entries`).
+  They now wait until an intact log reaches it. If its only copy is gone, that takes a restore or a vouch (`TestNoReplicaProceedsBelowTheCommitIndexOfADamagedLog`,
+  `TestOthersWaitForADamagedLogWhoseStateHasTheLastCopy`).

@@ -72,6 +72,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	}
 	if c.startup.recovery != nil {
 		reply.RefillIndex, reply.Unverified = c.startup.recovery.GetRefillIndex(), !c.startup.hasRunRaft
+		reply.SuffixCommitIndex = c.startup.recovery.GetSuffixCommitIndex()
 	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {
@@ -119,7 +120,10 @@ func (h recoveryHost) CreateID() uint64 { return h.core.createID() }
 
 func (h recoveryHost) DescribeLog() *pb.ProbeReply { return h.core.describeLog() }
 
-func (h recoveryHost) CanHaveOtherVoters() bool { return len(h.core.config.InitialMembers) > 1 }
+// CanHaveOtherVoters also reads the genesis file, because a membership from before rules version 4 has no initial count.
+func (h recoveryHost) CanHaveOtherVoters() bool {
+	return max(h.core.listLiveMemberships()[0].GetInitialMemberCount(), len(h.core.config.InitialMembers)) > 1
+}
 
 func (h recoveryHost) IsStateUsable() bool { return h.core.state.isUsable }
 

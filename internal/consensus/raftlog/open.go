@@ -53,6 +53,11 @@ func Open(config Config) (*Log, *Writer, error) {
 			continue
 		}
 		records, err := readSegment(config.FS, writer.getPath(file))
+		if errors.Is(err, errNoFrame) {
+			if err = nil; writer.mayHaveAcknowledged(file) { // The names of the head files precede those of the segments.
+				err = errTailUncertain
+			}
+		}
 		if file.isUnreadable = failstop.IsUnreadable(config.FS, err); file.isUnreadable {
 			if config.IsReplaceable == nil || !config.IsReplaceable() {
 				return nil, nil, failstop.DescribeIrreplaceable(config.Directory, err)
@@ -119,9 +124,10 @@ type replay struct {
 }
 
 func (r *replay) addRecord(record *pb.Record) {
-	if record.GetSequence() <= r.last.GetSequence() {
+	if record.GetSequence() == r.last.GetSequence() {
 		return // The record was written again after a failure or a restart.
 	}
+	// A lower sequence was written while the previous records were missing, and counts as a gap too.
 	switch gap := record.GetSequence() - r.last.GetSequence() - 1; {
 	case record.GetComplete() || r.isTailLost || gap != 0 && gap != suffixSequenceGap:
 		r.suffix = nil
@@ -178,5 +184,5 @@ func (r *replay) buildSuffix() *Suffix {
 	if len(entries) > 0 {
 		last = IdentifyEntry(entries[len(entries)-1])
 	}
-	return &Suffix{r.last.GetEpoch(), last, entries, r.isTailUncertain || r.last.GetTailUncertain()}
+	return &Suffix{r.last.GetEpoch(), last, r.last.GetCommitIndex(), entries, r.isTailUncertain || r.last.GetTailUncertain()}
 }

@@ -197,6 +197,33 @@ func TestEmptiedOrMissingLastSegmentMakesTailUncertain(t *testing.T) {
 	}
 }
 
+func TestLastSegmentThatReturnsHidesNoLaterRecord(t *testing.T) {
+	disk := vfs.NewMem()
+	_, writer := writeRecords(t, disk, 30, 1000)
+	path := writer.getPath(writer.segments[len(writer.segments)-1])
+	require.NoError(t, disk.Rename(path, "/moved"))
+	log, writer := openLog(t, disk)
+	log.Term = 2
+	log.Append(createEntries(log.GetLast().Index+1, 2, 1, 1000))
+	require.NoError(t, writer.Write(log.TakeRecord()))
+	require.NoError(t, disk.Rename("/moved", path))
+	reopened, _ := openLog(t, disk)
+	require.EqualValues(t, 2, reopened.Term)
+	require.False(t, reopened.Complete)
+	require.Equal(t, log.GetLast(), reopened.TakeSuffix().Last)
+}
+
+func TestCrashBeforeTheFirstFrameOfASegmentLeavesTheTailCertain(t *testing.T) {
+	disk := vfs.NewMem()
+	_, writer := writeRecords(t, disk, 30, 1000)
+	for range 2 {
+		require.NoError(t, writer.startSegment())
+		var log *Log
+		log, writer = openLog(t, disk)
+		require.False(t, log.TailUncertain)
+	}
+}
+
 func TestMembershipOutlastsReleasedSegments(t *testing.T) {
 	disk := vfs.NewMem()
 	log, writer := openLog(t, disk)

@@ -36,6 +36,8 @@ var (
 	errTailLost = errors.New("the last records of the segment are corrupt")
 	// errTailUncertain reports that a segment ends in one frame that is either torn or damaged.
 	errTailUncertain = errors.New("the last record of the segment is torn or corrupt")
+	// errNoFrame reports that a segment has either lost its content, or never had a frame.
+	errNoFrame = errors.New("the segment ends within its header")
 )
 
 type marker [markerBytes]byte
@@ -66,7 +68,7 @@ func encodeFrame(buffer []byte, frameMarker marker, record *pb.Record) ([]byte, 
 // errTailUncertain too.
 func decodeSegment(data []byte) ([]*pb.Record, error) {
 	if len(data) <= headerBytes {
-		return nil, errTailUncertain // A crash before the first frame cannot be told from a file that has lost its content.
+		return nil, errNoFrame // The header is durable before any frame is written, so only such a file has a torn one.
 	}
 	if binary.LittleEndian.Uint32(data[headerBytes-4:]) != crc32.Checksum(data[:headerBytes-4], castagnoli) {
 		return nil, errTailLost

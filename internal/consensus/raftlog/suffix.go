@@ -8,6 +8,8 @@ type Suffix struct {
 	Epoch uint64
 	// Last is the last entry of that log. If entries is empty, its term is an upper bound.
 	Last EntryID
+	// CommitIndex is that of its last record.
+	CommitIndex uint64
 	// entries ends at Last, and may be empty.
 	entries       []*raftpb.Entry
 	tailUncertain bool

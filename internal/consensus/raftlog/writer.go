@@ -109,7 +109,9 @@ func (w *Writer) appendRecord(record *pb.Record) (err error) {
 	if err := writeDurably(w.file, w.buffer); err != nil {
 		return err
 	}
-	w.frameBytes += len(w.buffer)
+	if w.frameBytes += len(w.buffer); w.frameBytes == len(w.buffer) {
+		return w.recordHead(current.number)
+	}
 	return nil
 }
 
@@ -129,9 +131,6 @@ func (w *Writer) startSegment() error {
 		openSegment = w.reuseSegment
 	}
 	if err := openSegment(next); err != nil {
-		return err
-	}
-	if err := w.recordHead(next.number); err != nil {
 		return err
 	}
 	return filesystem.SyncDirectory(w.config.FS.OpenDir, w.config.Directory)

@@ -12,6 +12,23 @@ func (p *Procedure) GetRefillIndex() uint64 {
 	return p.suffix.GetRefillIndex()
 }
 
+// GetSuffixCommitIndex returns the commit index that the damaged log had recorded, or 0.
+func (p *Procedure) GetSuffixCommitIndex() uint64 {
+	if !p.hasSuffix() {
+		return 0
+	}
+	return p.suffix.CommitIndex
+}
+
+// findKnownCommitIndex returns the highest index that the own log or one of received, even a damaged one, knows to be committed.
+func (p *Procedure) findKnownCommitIndex(received replies) uint64 {
+	commitIndex := p.GetSuffixCommitIndex()
+	for _, reply := range received {
+		commitIndex = max(commitIndex, reply.GetCommitIndex(), reply.GetSuffixCommitIndex())
+	}
+	return commitIndex
+}
+
 // isSuffixNewer reports whether the damaged log may have had a committed entry that newest lacks.
 func (p *Procedure) isSuffixNewer(newest *pb.ProbeReply) bool {
 	return p.hasSuffix() && p.suffix.Last.Compare(getLast(newest)) > 0
@@ -29,7 +46,7 @@ func (p *Procedure) isAnyRefillPending(received replies) bool {
 		commitIndex = max(commitIndex, p.log.CommitIndex)
 	}
 	for _, reply := range received {
-		if reply.GetRefillIndex() != 0 && reply.GetRefillIndex() <= commitIndex {
+		if reply.GetRefillIndex() != 0 && reply.GetRefillIndex() <= max(commitIndex, reply.GetCommitIndex()) {
 			return true
 		}
 	}

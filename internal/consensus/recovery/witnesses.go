@@ -56,6 +56,11 @@ func (p *Procedure) checkCoverage(received replies, newest *pb.ProbeReply) bool 
 			return false
 		}
 	}
+	if commitIndex := p.findKnownCommitIndex(received); commitIndex > getLast(newest).Index {
+		p.description = fmt.Sprintf("a damaged log shows that index %d was committed, and the intact ones end at %d; "+
+			"start every voter, and if the wait continues, restore a backup", commitIndex, getLast(newest).Index)
+		return false
+	}
 	return true
 }
 
@@ -63,7 +68,7 @@ func (p *Procedure) describeMissingVoters(voters []uint64, count, required int, 
 	advice := "if its disk is certainly current, `bcr cluster vouch` ends the wait"
 	if !p.log.Complete {
 		advice = "its own log is empty or damaged"
-	} else if hasUncertainTail {
+	} else if hasUncertainTail && len(voters) > 1 {
 		advice = "a log ends in a torn or damaged record, of which a missing voter may have the only copy, so start every voter"
 	}
 	return fmt.Sprintf("it needs replies from %d other voters of %v with intact logs and has %d; %s",

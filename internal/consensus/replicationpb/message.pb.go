@@ -967,9 +967,11 @@ type ProbeReply struct {
 	// The commit index from which a log that has lost an older record can be made complete again, or 0.
 	RefillIndex uint64 `protobuf:"varint,17,opt,name=refill_index,json=refillIndex,proto3" json:"refill_index,omitempty"`
 	// The sender has not finished recovery since it started, so its disk may be an old copy.
-	Unverified    bool `protobuf:"varint,18,opt,name=unverified,proto3" json:"unverified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unverified bool `protobuf:"varint,18,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// The commit index that such a log had recorded before it lost the older record, or 0.
+	SuffixCommitIndex uint64 `protobuf:"varint,19,opt,name=suffix_commit_index,json=suffixCommitIndex,proto3" json:"suffix_commit_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1126,6 +1128,13 @@ func (x *ProbeReply) GetUnverified() bool {
 		return x.Unverified
 	}
 	return false
+}
+
+func (x *ProbeReply) GetSuffixCommitIndex() uint64 {
+	if x != nil {
+		return x.SuffixCommitIndex
+	}
+	return 0
 }
 
 type VoterSet struct {
@@ -1802,7 +1811,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\x90\x06\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xc0\x06\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1827,7 +1836,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\frefill_index\x18\x11 \x01(\x04R\vrefillIndex\x12\x1e\n" +
 	"\n" +
 	"unverified\x18\x12 \x01(\bR\n" +
-	"unverified\"\x1c\n" +
+	"unverified\x12.\n" +
+	"\x13suffix_commit_index\x18\x13 \x01(\x04R\x11suffixCommitIndex\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +

@@ -159,3 +159,37 @@ func TestOneVouchEndsTheWaitOfATornLogForALostVoter(t *testing.T) {
 	c.waitUntilReady(c.hosts[:4]...)
 	require.Greater(t, c.requireWrite(c.hosts[0]), index)
 }
+
+func TestNoReplicaProceedsBelowTheCommitIndexOfADamagedLog(t *testing.T) {
+	c, holders, oldDisk, _ := writeThroughThreeOfFive(t, 40)
+	holders[0].disk = oldDisk
+	holders[1].disk = newDisk()
+	holders[2].damageOlderRecord()
+	holders[2].disk.state = newDisk().state
+	c.startHostsExcept(nil)
+	c.runFor(10 * time.Second)
+	require.False(t, slices.ContainsFunc(c.hosts, (*host).hasStartedRaft))
+	require.ErrorContains(t, holders[2].getStatus().Refusal, "was committed")
+}
+
+func TestOthersWaitForADamagedLogWhoseStateHasTheLastCopy(t *testing.T) {
+	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 1)
+	for _, started := range holders {
+		started.startProcess()
+		c.runFor(10 * time.Millisecond)
+		require.NoError(t, c.vouchForHost(started))
+	}
+	c.runFor(3 * time.Second)
+	require.NoError(t, holders[2].process.store.Sync())
+	for _, stopped := range holders {
+		stopped.cutPower()
+	}
+	holders[0].disk, holders[1].disk = oldDisk, oldDisk.copySynced()
+	holders[1].appendTornRecord() // It has lost its last records, and knows it.
+	names, err := holders[2].disk.log.List("/log")
+	require.NoError(t, err)
+	holders[2].damageRecord(slices.Max(names), bytes.Index)
+	c.discoveringUntil = c.now + 5*time.Second // Only the damaged log waits for that.
+	c.startHosts()
+	require.Greater(t, c.requireWrite(holders[0]), index)
+}

@@ -235,6 +235,7 @@ func TestSoleVoterOfAShrunkClusterDistrustsItsDisk(t *testing.T) {
 	c.removeVoter(sole, c.hosts[2])
 	c.removeVoter(sole, c.hosts[1])
 	oldDisk := sole.disk.copySynced()
+	c.initialMembers = c.initialMembers[:1] // The genesis file may be edited.
 	sole.restartWithDisk(sole.disk)
 	c.runFor(5 * time.Second)
 	require.ErrorContains(t, sole.getStatus().Refusal, "bcr cluster vouch")
