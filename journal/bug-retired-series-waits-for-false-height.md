@@ -9,5 +9,6 @@
 - **Tests:** `TestRetiredSeriesFollowsATrueChainThatIsShorterThanTheRevokedOne`, `TestGapIsClaimedAsFarAsItIsAttested`,
   `TestKeepersLinkFailsWhileAnAttestedGapOfARetiredSeriesStaysUnclaimed` and `TestNothingIsOverdueBecauseOfARevokedCheckpoint`. Each fails without the fix.
 - **Cost:** keepers bond the retired series until the chain reaches its end.
-- **Rejected:** lowering the successor's first height at the unfreeze. A revoked claim can begin below the last good height, and the history series has other terms.
-- **Failed attempts:** none.
+- **Rejected:** only lowering the successor's first height at the unfreeze. A revoked claim can begin below the last good height, and the history series has other terms.
+- **Failed attempt:** that left a series without a predecessor waiting (`series-starts-at-false-height`). An unfreeze now also lowers a first height on the revoked chain, and health does not count a series
+  that starts above the next block (`TestUnfreezeLowersAFirstHeightOfTheRevokedChain`, `TestSeriesThatStartsAboveTheNextBlockCoversNoPolicy`).

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -33,8 +34,9 @@ type worker struct {
 	minCommitIndex uint64
 	// awaitedSnapshot is that of the latest attempt if a source lacked its checkpoint, and otherwise nil.
 	awaitedSnapshot *snapshot
-	// lagStartTime is the end of the first such attempt since any other one, or zero.
+	// lagStartTime is the end of the first such attempt since any other one, or zero. lagHeight is that attempt's checkpoint.
 	lagStartTime time.Time
+	lagHeight    uint64
 }
 
 func (k *keeper) newWorkers(series *bcrv1.Series) []*worker {
@@ -114,7 +116,7 @@ func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
 			err = w.claimRanges(ctx, next)
 		}
 		isDone := err == nil
-		if w.recordSourceLag(next, err) {
+		if w.recordSourceLag(ctx, next, err) {
 			_ = backoff.Sleep(ctx) // The loop condition checks ctx.
 			continue
 		}
@@ -133,7 +135,7 @@ func (w *worker) claimUntilDone(ctx context.Context, state *snapshot) {
 
 // recordSourceLag notes whether attempted failed because a source lacked its checkpoint, and reports whether that has lasted for
 // less than sourceLagTimeout.
-func (w *worker) recordSourceLag(attempted task, err error) (isWithinTimeout bool) {
+func (w *worker) recordSourceLag(ctx context.Context, attempted task, err error) (isWithinTimeout bool) {
 	if w.awaitedSnapshot = nil; len(attempted.ranges) == 0 {
 		return false
 	}
@@ -141,10 +143,20 @@ func (w *worker) recordSourceLag(attempted task, err error) (isWithinTimeout boo
 		w.lagStartTime = time.Time{}
 		return false
 	}
-	if w.awaitedSnapshot = attempted.state; w.lagStartTime.IsZero() {
-		w.lagStartTime = time.Now()
+	w.awaitedSnapshot = attempted.state
+	// Another keeper may have claimed the ranges of lagHeight before any attempt could show that the source has reached it.
+	if height := attempted.state.checkpoint.Height; w.lagStartTime.IsZero() || height != w.lagHeight && w.hasSourceReached(ctx, w.lagHeight) {
+		w.lagStartTime, w.lagHeight = time.Now(), height
 	}
 	return time.Since(w.lagStartTime) < sourceLagTimeout
+}
+
+func (k *keeper) hasSourceReached(ctx context.Context, checkpointHeight uint64) bool {
+	request := &bcrv1.GetHeadersRequest{FromHeight: checkpointHeight, ThroughHeight: checkpointHeight, CheckpointHeight: checkpointHeight}
+	_, _, err := client.CallSourcesWithTimeout(ctx, k.sources, 1, func(ctx context.Context, source client.Source) (*bcrv1.GetHeadersResponse, error) {
+		return source.GetHeaders(ctx, request)
+	})
+	return err == nil
 }
 
 // hasLaggingSource reports whether err, or any of the sources' failures that it joins, has the reason RangeNotCovered.

@@ -80,6 +80,7 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 	if t.rulesVersion >= 4 {
 		revocation.Attestors = attestors.ToProto()
 	}
+	t.lowerRevokedFirstHeights(revocation.GetLastGoodHeight())
 	edited := t.editSettings()
 	edited.frozen, edited.attestors = false, attestors
 	edited.revocations = append(slices.Clip(edited.revocations), revocation)

@@ -65,6 +65,17 @@ func (s *settings) resolveFirstHeight(requested *uint64) *uint64 {
 	}
 }
 
+// lowerRevokedFirstHeights starts each active series that began on the revoked chain at its first revoked height, because the
+// true chain may be shorter.
+func (t *transaction) lowerRevokedFirstHeights(lastGoodHeight uint64) {
+	firstRevokedHeight, latest := max(addSaturating(lastGoodHeight, 1), t.settings.source.FirstHeight), t.settings.checkpoint
+	for _, series := range t.series {
+		if height := series.GetFirstHeight(); t.followsRules(4) && !series.GetRetired() && latest != nil && firstRevokedHeight < height && height <= latest.Height {
+			t.editSeries(series.GetId()).FirstHeight = &firstRevokedHeight
+		}
+	}
+}
+
 func (r *reader) loadDefinition(series *registrypb.Series) (claim.SeriesDefinition, error) {
 	filter, err := r.GetFilter(series.GetFilterId())
 	return claim.SeriesDefinition{

@@ -344,6 +344,18 @@ func TestRetiredSeriesFollowsATrueChainThatIsShorterThanTheRevokedOne(t *testing
 	requireRanges(t, state, "open 0-40")
 }
 
+func TestUnfreezeLowersAFirstHeightOfTheRevokedChain(t *testing.T) {
+	for firstHeight, expected := range map[uint64]uint64{5: 5, 20: 11, 30: 30} { // The checkpoint is at height 20.
+		state := newRegistry(t)
+		state.AddSeries(firstHeight)
+		state.Freeze()
+		state.Unfreeze(10)
+		listed, err := state.View().ListSeries()
+		require.NoError(t, err)
+		require.Equal(t, expected, listed.GetSeries()[0].GetDefinition().GetFirstHeight())
+	}
+}
+
 // newGrownSeries returns a series with one final claim through height 20, and claimCount more after it.
 func newGrownSeries(t testing.TB, claimCount uint64, edits ...func(*registry.Config)) *registrytest.Registry {
 	state := newSeriesRegistry(t, edits...)

@@ -26,12 +26,12 @@ func (a assessment) isCurrent(series *bcrv1.Series) bool {
 	return !isDue || dueHeight < series.GetDefinition().GetFirstHeight() || series.TipHeight != nil && series.GetTipHeight() >= dueHeight
 }
 
-// coversDefaultPolicy reports whether each term of the default policy is in an active and current series.
+// coversDefaultPolicy reports whether each term of the default policy is in a current series that accepts claims on the next blocks.
 func (a assessment) coversDefaultPolicy() bool {
 	isCovered := map[claim.Term]bool{}
 	for _, series := range a.series {
 		definition, err := claim.SeriesDefinitionFromProto(series.GetDefinition())
-		if err != nil || series.GetRetired() || !a.isCurrent(series) {
+		if err != nil || !a.claimsNextBlock(series) {
 			continue
 		}
 		for _, term := range definition.Filter.Terms() {
@@ -39,4 +39,13 @@ func (a assessment) coversDefaultPolicy() bool {
 		}
 	}
 	return !slices.ContainsFunc(a.defaultTerms, func(term claim.Term) bool { return !isCovered[term] })
+}
+
+// claimsNextBlock reports whether the block after the checkpoint belongs to series. The gap of a retired one may reach beyond it.
+func (a assessment) claimsNextBlock(series *bcrv1.Series) bool {
+	checkpoint := a.registry.GetCheckpoint()
+	if series.GetRetired() {
+		return series.GetAcceptsRepairs() && slices.ContainsFunc(series.GetGaps(), func(gap *bcrv1.EventRange) bool { return gap.GetThroughHeight() > checkpoint.GetHeight() })
+	}
+	return a.isCurrent(series) && (checkpoint == nil || series.GetDefinition().GetFirstHeight() <= checkpoint.GetHeight()+1)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -41,4 +42,17 @@ func TestNothingIsOverdueBecauseOfARevokedCheckpoint(t *testing.T) {
 	latest := &observation{time: revoked.time.Add(overdueAge), registry: &bcrv1.GetRegistryResponse{UnfreezeEpoch: 2, Checkpoint: &bcrv1.Checkpoint{Height: 30}}}
 	_, isDue := newAssessment([]*observation{revoked, latest}).getDueHeight()
 	require.False(t, isDue)
+}
+
+func TestSeriesThatStartsAboveTheNextBlockCoversNoPolicy(t *testing.T) {
+	filter, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}})
+	require.NoError(t, err)
+	for firstHeight, isCovered := range map[uint64]bool{31: true, 32: false} {
+		definition := claim.SeriesDefinition{Name: "book", Filter: filter, Bond: 2, WindowMs: 100, FirstHeight: &firstHeight}
+		observed := &observation{
+			series: []*bcrv1.Series{{Definition: definition.ToProto()}}, defaultTerms: filter.Terms(),
+			registry: &bcrv1.GetRegistryResponse{Checkpoint: &bcrv1.Checkpoint{Height: 30}},
+		}
+		require.Equal(t, isCovered, newAssessment([]*observation{observed}).coversDefaultPolicy())
+	}
 }
