@@ -52,32 +52,9 @@ func Open(config Config) (*Log, *Writer, error) {
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &file.number); err != nil {
 			continue
 		}
-		records, err := readSegment(config.FS, writer.getPath(file))
-		if errors.Is(err, errNoFrame) {
-			if err = nil; writer.mayHaveAcknowledged(file) { // The names of the head files precede those of the segments.
-				err = errTailUncertain
-			}
+		if err := writer.replaySegment(&replayed, file); err != nil {
+			return nil, nil, err
 		}
-		if file.isUnreadable = failstop.IsUnreadable(config.FS, err); file.isUnreadable {
-			if config.IsReplaceable == nil || !config.IsReplaceable() {
-				return nil, nil, failstop.DescribeIrreplaceable(config.Directory, err)
-			}
-			config.Logger.Error("a Raft log segment is unreadable", "error", err)
-			err = errTailLost
-		}
-		if err != nil && !errors.Is(err, errTailLost) && !errors.Is(err, errTailUncertain) {
-			return nil, nil, fmt.Errorf("read %s: %w", writer.getPath(file), err)
-		}
-		if count := len(writer.segments); count > 0 && file.number != writer.segments[count-1].number+1 {
-			replayed.isTailUncertain = true
-		}
-		for _, record := range records {
-			file.maxIndex = max(file.maxIndex, record.GetLastIndex())
-			replayed.addRecord(record)
-		}
-		replayed.isTailLost = replayed.isTailLost || errors.Is(err, errTailLost)
-		replayed.isTailUncertain = replayed.isTailUncertain || err != nil
-		writer.segments = append(writer.segments, file)
 	}
 	if writer.isLastSegmentMissing() { // Its number stays unused, so a later Open sees the gap until a new record follows.
 		writer.segments, replayed.isTailUncertain = append(writer.segments, segment{number: slices.Max(writer.headNumbers), isUnreadable: true}), true
@@ -92,6 +69,37 @@ func Open(config Config) (*Log, *Writer, error) {
 		config.Logger.Error("the Raft log is corrupt and will be copied from a peer", "directory", config.Directory)
 	}
 	return log, writer, nil
+}
+
+// replaySegment adds the records of file to replayed, and file to the segments of w.
+func (w *Writer) replaySegment(replayed *replay, file segment) error {
+	records, err := readSegment(w.config.FS, w.getPath(file))
+	if errors.Is(err, errNoFrame) {
+		if err = nil; w.mayHaveAcknowledged(file) { // The names of the head files precede those of the segments.
+			err = errTailUncertain
+		}
+	}
+	if file.isUnreadable = failstop.IsUnreadable(w.config.FS, err); file.isUnreadable {
+		if w.config.IsReplaceable == nil || !w.config.IsReplaceable() {
+			return failstop.DescribeIrreplaceable(w.config.Directory, err)
+		}
+		w.config.Logger.Error("a Raft log segment is unreadable", "error", err)
+		err = errTailLost
+	}
+	if err != nil && !errors.Is(err, errTailLost) && !errors.Is(err, errTailUncertain) {
+		return fmt.Errorf("read %s: %w", w.getPath(file), err)
+	}
+	if count := len(w.segments); count > 0 && file.number != w.segments[count-1].number+1 {
+		replayed.isTailUncertain = true
+	}
+	for _, record := range records {
+		file.maxIndex = max(file.maxIndex, record.GetLastIndex())
+		replayed.addRecord(record)
+	}
+	replayed.isTailLost = replayed.isTailLost || errors.Is(err, errTailLost)
+	replayed.isTailUncertain = replayed.isTailUncertain || err != nil
+	w.segments = append(w.segments, file)
+	return nil
 }
 
 func readSegment(fileSystem vfs.FS, path string) ([]*pb.Record, error) {
