@@ -34,6 +34,11 @@ func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.
 	if prepared.statement.Authorization, err = a.newAuthorization(ctx); err != nil {
 		return nil, err
 	}
+	// A restore can reuse an attestor epoch for other blocks.
+	if preparedEpoch, epoch := prepared.registry.GetRegistryEpoch(), prepared.statement.RegistryEpoch; preparedEpoch != epoch {
+		return nil, apierror.New(apierror.WrongEpoch,
+			"the claim was prepared in registry epoch %d, and a restore has begun epoch %d: prepare it again", preparedEpoch, epoch)
+	}
 	signature, err := prepared.statement.Sign(a.key)
 	if err != nil {
 		return nil, err

@@ -89,3 +89,30 @@ func TestSignedClaimIsNotSealedOnceItMayBeFalse(t *testing.T) {
 		})
 	}
 }
+
+// restoredReplica is a changingReplica whose registry epoch can rise.
+type restoredReplica struct {
+	changingReplica
+	restoreCount atomic.Uint64
+}
+
+func (r *restoredReplica) GetRegistry(ctx context.Context, request *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+	response, err := r.changingReplica.GetRegistry(ctx, request)
+	response.RegistryEpoch += r.restoreCount.Load()
+	response.Checkpoint = nil // An Account does not cache such a response.
+	return response, err
+}
+
+func TestClaimPreparedBeforeARestoreIsNotSigned(t *testing.T) {
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	filter, err := claim.NewFilter([]claim.Term{{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: 1}})
+	require.NoError(t, err)
+	replica := &restoredReplica{changingReplica: changingReplica{attestorEpoch: 1}}
+	_, handler := bcrv1connect.NewRegistryServiceHandler(replica)
+	registry := newClient(t, client.Config{ReplicaURLs: []string{startServer(t, handler)}, AttemptTimeout: time.Minute})
+	source := delayedSource{beforeResponse: func() { replica.restoreCount.Add(1) }}
+	_, err = client.NewAccount(registry, key).ClaimScope(t.Context(), source, claim.Scope{SourceID: common.Hash{1}, ThroughHeight: 2, Filter: filter}, 10, 1000)
+	require.Equal(t, apierror.WrongEpoch, apierror.ReasonOf(err), err)
+	require.Zero(t, replica.attemptCount.Load())
+}

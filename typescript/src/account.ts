@@ -241,7 +241,13 @@ export class Account {
 
   /** state must precede the check that the claim is needed, so that the registry refuses it after any competitor that the check missed. */
   async #signClaim(prepared: PreparedClaim, { windowMs }: ClaimTerms, state: GetRegistryResponse) {
-    const { scope, bond, members, provenMembers, attestorEpoch } = prepared;
+    const { scope, bond, members, provenMembers, attestorEpoch, registryEpoch } = prepared;
+    if (registryEpoch !== state.registryEpoch) {
+      throw new RegistryError(
+        Reason.WRONG_EPOCH,
+        `the claim was prepared in registry epoch ${registryEpoch}, and a restore has begun epoch ${state.registryEpoch}: plan it again`,
+      );
+    }
     const authorization = this.#createAuthorization(state);
     const claim = create(ClaimSchema, {
       authorization,

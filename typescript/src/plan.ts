@@ -47,6 +47,8 @@ export interface PreparedClaim {
   provenMembers: Uint8Array;
   /** Of the latest checkpoint when the members were counted. A later unfreeze invalidates the claim. */
   attestorEpoch: bigint;
+  /** A restore invalidates the claim too, because it can reuse an attestor epoch for other blocks. */
+  registryEpoch: bigint;
 }
 
 /** What to show a borrower before signing. */
@@ -251,7 +253,14 @@ export async function prepareClaims(
     ) {
       throw createSourceError(`split the range at height ${fromHeight} without need, which would lock another bond`);
     }
-    claims.push({ scope, bond: getBond(members.packedSize), members, provenMembers, attestorEpoch });
+    claims.push({
+      scope,
+      bond: getBond(members.packedSize),
+      members,
+      provenMembers,
+      attestorEpoch,
+      registryEpoch: state.registryEpoch,
+    });
     throughHeight = lastHeight;
     gaps = clipGaps(gaps, { fromHeight: scope.throughHeight + 1n, throughHeight });
   }

@@ -126,3 +126,12 @@ test("every call of submitPlan gets its abort signal", async (context) => {
   await account.submitPlan(plan, { signal });
   for (const call of methods.flatMap(({ mock }) => mock.calls)) assert.equal(call.arguments[1]?.signal, signal);
 });
+
+test("a plan is not sealed after a restore, which can reuse its attestor epoch", async () => {
+  const { fake, account } = createFixture();
+  const plan = await account.planClaims(emptySource, { policy });
+  const state = await account.client.registry.getRegistry();
+  account.client.registry.getRegistry = async () => ({ ...state, registryEpoch: 2n });
+  await assert.rejects(account.submitPlan(plan), { reason: Reason.WRONG_EPOCH });
+  assert.deepEqual([fake.sealCount, account.store.size], [0, 0]);
+});
