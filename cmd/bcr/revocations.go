@@ -48,7 +48,7 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 	if requiresAnswer {
 		timeout = requiredRevocationCheckTimeout
 	}
-	listed, successions, err := cluster.fetchRevocations(command.Context(), timeout)
+	listed, certified, err := cluster.fetchRevocations(command.Context(), timeout)
 	if err != nil && requiresAnswer {
 		return fmt.Errorf("the registry did not report its revocations, so the new genesis file could lack one: start it or set --registry, "+
 			"or pass --genesis with the file that the last bcr cluster remove or unfreeze updated (%s if there was none): %w", layout.GenesisPath(), err)
@@ -64,10 +64,28 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 	if unfreezeEpoch := listed.GetUnfreezeEpoch(); !merged.HasUnfreeze(unfreezeEpoch) { // An earlier release reports only this one.
 		return fmt.Errorf("%s lacks the unfreeze to attestor epoch %d: set --genesis to the file that bcr cluster unfreeze updated, or repeat that command", layout.GenesisPath(), unfreezeEpoch)
 	}
-	if signer, isUnrecorded := merged.FindUnrecordedRemoval(successions); isUnrecorded {
-		return fmt.Errorf("%s lacks the removal of signer %s: set --genesis to the file that bcr cluster remove updated, or repeat that command", layout.GenesisPath(), signer)
+	return checkRemovals(merged, layout.GenesisPath(), certified.Successions)
+}
+
+// checkRemovals returns an error unless document, the content of path, records each removal among successions.
+func checkRemovals(document *genesis.Genesis, path string, successions []certificate.Succession) error {
+	if signer, isUnrecorded := document.FindUnrecordedRemoval(successions); isUnrecorded {
+		return fmt.Errorf("%s lacks the removal of signer %s: set --genesis to the file that bcr cluster remove updated, or repeat that command", path, signer)
 	}
 	return nil
+}
+
+// checkPublishable returns an error unless document, the content of --genesis, has the registry's signers and all its revocations.
+func (f *connectionFlags) checkPublishable(ctx context.Context, document *genesis.Genesis) error {
+	listed, certified, err := f.fetchRevocations(ctx, requiredRevocationCheckTimeout)
+	if err != nil {
+		return fmt.Errorf("the registry did not report its signers, so repeat the command: %w", err)
+	}
+	current, err := document.Signers.BuildSet(0).ApplySuccessions(document.RegistryID, certified.Successions)
+	if len(certified.SignerSet.Signers) > 0 && (err != nil || current.Hash() != certified.SignerSet.Hash()) {
+		return fmt.Errorf("%s has other signers than the registry: set --genesis to the file of the last bcr rotate signers or restore", f.genesisPath)
+	}
+	return cmp.Or(checkUnfreezes(document, f.genesisPath, listed), checkRemovals(document, f.genesisPath, certified.Successions))
 }
 
 // checkUnfreezes returns an error unless document, the content of path, records every unfreeze of listed.
@@ -126,10 +144,11 @@ func reportDiscardedUnfreezes(command *cobra.Command, merged, published *genesis
 	}
 }
 
-func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Duration) (_ *bcrv1.ListSeriesResponse, successions []certificate.Succession, _ error) {
+// fetchRevocations returns the zero certificate if the registry has no signers.
+func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Duration) (*bcrv1.ListSeriesResponse, certificate.Certificate, error) {
 	registry, err := f.newClient()
 	if err != nil {
-		return nil, nil, err
+		return nil, certificate.Certificate{}, err
 	}
 	defer registry.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -137,14 +156,16 @@ func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Dur
 	listed, listErr := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
 	filter, filterErr := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err := cmp.Or(listErr, filterErr); err != nil {
-		return nil, nil, err
+		return nil, certificate.Certificate{}, err
 	}
 	// The certificate of any verdict has the successions.
 	certified, err := registry.NewCertificateService().CertifyBook(ctx,
 		&bcrv1.CertifyBookRequest{Wallets: []string{common.MaxAddress.Hex()}, Policy: &bcrv1.Policy{Filter: filter.ToProto()}})
 	if apierror.ReasonOf(err) == apierror.FailedPrecondition { // The registry has no signers.
-		err = nil
+		return listed, certificate.Certificate{}, nil
+	} else if err != nil {
+		return listed, certificate.Certificate{}, err
 	}
-	successions, parseErr := certificate.SuccessionsFromProto(certified.GetCertificate().GetSuccessions())
-	return listed, successions, cmp.Or(err, parseErr)
+	parsed, err := certificate.FromProto(certified.GetCertificate())
+	return listed, *cmp.Or(parsed, new(certificate.Certificate)), err
 }

@@ -54,7 +54,7 @@ func unfreezeRegistry(command *cobra.Command, flags *clusterFlags, request *bcrv
 	if err != nil {
 		return fmt.Errorf("the registry is unfrozen, but its genesis file is unchanged; repeat the command with --genesis set to a writable copy: %w", err)
 	}
-	if err := checkUnfreezes(document, flags.genesisPath, listed); err != nil {
+	if err := flags.checkPublishable(command.Context(), document); err != nil {
 		return fmt.Errorf("the registry is unfrozen, and the genesis file records that, but do not publish it yet: %w", err)
 	}
 	_, err = fmt.Fprintf(command.ErrOrStderr(), "%s now records the unfreeze. Publish it to everyone who verifies evidence or certificates.\n", flags.genesisPath)

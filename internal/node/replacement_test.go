@@ -122,6 +122,23 @@ func TestEveryUnfreezeReachesTheGenesisFile(t *testing.T) {
 	require.Len(t, cluster.rotateWithPublishedGenesis("lacks the unfreeze to attestor epoch 2").Unfreezes, 2)
 }
 
+func TestUnfreezeApprovesNoGenesisFileWithRetiredSigners(t *testing.T) {
+	t.Parallel()
+	cluster := startCertifyingCluster(t)
+	cluster.runCommand("remove", 5)
+	cluster.RemoveReplica(5)
+	freezeRegistry(t, cluster)
+	unfreezeRegistry(cluster, 2)
+	beforeRotation := *cluster.Genesis
+	beforeRotation.Signers = genesis.Signers{1: {1}}
+	for expected, outdated := range map[string]*genesis.Genesis{"lacks the removal of signer": cluster.Genesis, "has other signers": &beforeRotation} {
+		require.NoError(t, outdated.Save(cluster.Layout.GenesisPath()))
+		output, err := cluster.newCommand("unfreeze", "--last-good-height", 2, "--epoch", 2, "--threshold", 1, getChain().Attestors.ToProto().GetPublicKeys()[0]).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+	}
+}
+
 // rotateWithPublishedGenesis moves the updated genesis file away, and expects a rotation to need it. It returns the rotated genesis.
 func (c *testCluster) rotateWithPublishedGenesis(expectedRefusal string) *genesis.Genesis {
 	t := c.t
