@@ -48,6 +48,8 @@ type observation struct {
 	registry     *bcrv1.GetRegistryResponse
 	series       []*bcrv1.Series
 	defaultTerms []claim.Term
+	// isSourceTooLate reports that a contract of defaultTerms may precede the source's first height.
+	isSourceTooLate bool
 	// lastSealIndex is the commit index of the last claim, and oldestOpenIndex that of the oldest open one. Both are 0 if
 	// no claim is open.
 	lastSealIndex, oldestOpenIndex uint64
@@ -187,6 +189,9 @@ func (a assessment) assessChain() *bcrv1.Link {
 		return markFailed(link, "The attested head is %v old, and the limit is %v. The chain does not finalize, or the endpoints are stuck.", age, policy.DefaultMaxHeadAge)
 	default:
 		link.Detail = fmt.Sprintf("The attested head is %v old.", max(0, age))
+		if a.isSourceTooLate {
+			link.Detail += fmt.Sprintf(" The source starts too late for %s, so its CLEAN needs --first-height %d.", policy.NeverLiquidated, a.registry.GetSource().GetFirstHeight())
+		}
 		return link
 	}
 }

@@ -5,19 +5,21 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// listDefaultTerms returns the terms of the policy of a default verdict, or none on a chain without built-in policies.
-func listDefaultTerms(view *registry.View) ([]claim.Term, error) {
+// readDefaultPolicy describes the policy of a default verdict, unless the chain has no built-in policies.
+func (o *observation) readDefaultPolicy(view *registry.View) error {
 	catalog, err := view.GetPolicyCatalog()
 	for _, builtin := range catalog.ListBuiltins() {
 		if builtin.Name == policy.NeverLiquidated {
-			return builtin.Filter.Terms(), err
+			o.defaultTerms = builtin.Filter.Terms()
+			o.isSourceTooLate = chainpolicy.ResolveFirstHeight(view.Source(), builtin.Filter, 0) < view.Source().FirstHeight
 		}
 	}
-	return nil, err
+	return err
 }
 
 // isCurrent reports whether series has every claim that was possible overdueAge ago.

@@ -234,7 +234,7 @@ func (m *Monitor) readState(ctx context.Context, observed *observation) error {
 		return err
 	}
 	observed.registry, observed.series, observed.hasCurrentCheckpoint = view.GetRegistry(), listed.GetSeries(), view.HasCurrentCheckpoint()
-	if observed.defaultTerms, err = listDefaultTerms(view); err != nil {
+	if err := observed.readDefaultPolicy(view); err != nil {
 		return err
 	}
 	observed.headTimestamp = m.readHeadTimestamp(ctx, view)

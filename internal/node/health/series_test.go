@@ -1,6 +1,7 @@
 package health
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -54,5 +57,15 @@ func TestSeriesThatStartsAboveTheNextBlockCoversNoPolicy(t *testing.T) {
 			registry: &bcrv1.GetRegistryResponse{Checkpoint: &bcrv1.Checkpoint{Height: 30}},
 		}
 		require.Equal(t, isCovered, newAssessment([]*observation{observed}).coversDefaultPolicy())
+	}
+}
+
+func TestChainLinkNamesASourceThatStartsTooLateForTheDefaultPolicy(t *testing.T) {
+	for firstHeight, isTooLate := range map[uint64]bool{7_000_000: false, 19_000_000: true} {
+		state := registrytest.New(t, func(config *registry.Config) { config.Genesis.Source.FirstHeight = firstHeight })
+		observed := &observation{time: time.Now(), headTimestamp: uint64(time.Now().Unix()), registry: state.View().GetRegistry()}
+		require.NoError(t, observed.readDefaultPolicy(state.View()))
+		detail := newAssessment([]*observation{observed}).assessChain().GetDetail()
+		require.Equal(t, isTooLate, strings.Contains(detail, "--first-height 19000000"), detail)
 	}
 }

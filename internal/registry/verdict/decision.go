@@ -74,10 +74,12 @@ func (e *evaluation) decideOutcome(frontiers *frontierSet) outcome {
 	}
 }
 
-// explainGaps is explainReason with a remedy that works for a wallet on which no claim with the policy's terms is valid.
+// explainGaps is explainReason with a remedy that also works if no valid claim can meet the policy.
 func (e *evaluation) explainGaps(reason bcrv1.VerdictReason) outcome {
 	explained := explainReason(reason)
-	if !e.series.key.coversDataSlots && *e.removeDataSlots(&e.allTerms) != e.allTerms {
+	if e.policy.FirstHeight < e.view.Source().FirstHeight {
+		explained.remedy = "no claim can cover the blocks before the source's first height: accept that with --first-height, or use a policy of later contracts"
+	} else if !e.series.key.coversDataSlots && *e.removeDataSlots(&e.allTerms) != e.allTerms {
 		explained.remedy = "no claim can cover a wallet below 2^96 in an event's data: use a policy whose terms have only topic slots"
 	}
 	return explained

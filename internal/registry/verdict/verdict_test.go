@@ -305,3 +305,12 @@ func TestVerdictNamesTheLatestEventOfAnyKind(t *testing.T) {
 		require.EqualValues(t, 1, getVerdict(t, state, verdict.Policy{Filter: statement.Filter}).GetEvent().GetPosition().GetHeight())
 	}
 }
+
+func TestRemedyForHeightsBelowTheSourceIsNotAClaim(t *testing.T) {
+	chain := ledgertest.NewChain(100)
+	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.Source = chain.Source })
+	state.Chain = chain
+	state.AddBlocks(10)
+	require.Contains(t, getVerdict(t, state, verdict.Policy{FirstHeight: 99, TargetHeight: 109}).GetRemedy(), "--first-height")
+	require.Contains(t, getVerdict(t, state, verdict.Policy{FirstHeight: 100, TargetHeight: 109}).GetRemedy(), "bcr claim submit")
+}
