@@ -2,9 +2,12 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -15,8 +18,12 @@ import (
 
 const lockPollInterval = 50 * time.Millisecond
 
+// temporarySecretPattern matches the name that a filesystem.Replacement gives a key or token until it is committed.
+var temporarySecretPattern = regexp.MustCompile(`^\..+\.(key|token)\d{8,}$`)
+
 // Lock waits until no other command changes l, and excludes them until the result is closed. It calls reportWait once if it
-// has to wait. The lock is on the directory itself, so it adds no file, and ends with the process.
+// has to wait. The lock is on the directory itself, so it adds no file, and ends with the process. Lock deletes the
+// temporary secrets of an earlier holder.
 func (l Layout) Lock(ctx context.Context, reportWait func(Layout)) (*flock.Flock, error) {
 	lock := flock.New(filepath.Clean(string(l)), flock.SetFlag(os.O_RDONLY))
 	isLocked, err := lock.TryLock()
@@ -27,7 +34,29 @@ func (l Layout) Lock(ctx context.Context, reportWait func(Layout)) (*flock.Flock
 	if err != nil {
 		return nil, fmt.Errorf("lock directory %s: %w", l, err)
 	}
+	if err := l.deleteTemporarySecrets(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	return lock, nil
+}
+
+// deleteTemporarySecrets deletes the copies of keys and tokens that a killed command was about to rename.
+func (l Layout) deleteTemporarySecrets() error {
+	paths := append(l.listPaths(".*"), l.listNodePaths(".*")...)
+	// An unreadable directory fails the command that needs it.
+	_ = filepath.WalkDir(l.HostsDirectory(), func(path string, _ fs.DirEntry, _ error) error {
+		paths = append(paths, path)
+		return nil
+	})
+	for _, path := range paths {
+		if !temporarySecretPattern.MatchString(filepath.Base(path)) {
+			continue
+		}
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CreateAndLock is Lock for a directory that need not exist.
