@@ -8,3 +8,16 @@
 - **Test:** `TestWaitingMembershipChangeEndsOnAReplicaWithoutAQuorum`, which fails without the fix.
 - **Cost:** a change no longer waits through a longer outage of the quorum.
 - **Failed attempts:** none.
+
+## The same in a partial partition
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `membership-change-hangs-in-partial-partition`.
+- **Symptom:** `add` and `remove` were silent while their replica reached the leader, but not the new member or the other followers. So was `remove` of a dead replica
+  with the last intact copy of a body.
+- **Cause:** the waits for bodies, and for the leader's confirmation, repeated their calls without a limit, and reported no error.
+- **Fix:** they end with `OUTCOME_UNKNOWN` once too many replicas have been unresponsive, or have answered that they cannot get or store a body, for 45 s. The error
+  names each, with its cause. A call to a responsive replica has no limit.
+- **Tests:** `TestWaitCompleteNamesWhatItCannotReach`, `TestStallDetectorEndsOnlyAWaitThatCannotSucceed`, `TestWaitForTransitionNamesTheUnreachableVoters`.
+- **Cost:** `add` must be repeated if the new replica starts more than 45 s after it.
+- **Failed attempts:** the first fix, which watched only the replica's own readiness.

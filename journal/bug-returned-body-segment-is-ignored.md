@@ -9,3 +9,20 @@
 - **Tests:** `TestSegmentThatWasAbsentDuringAReplayIsFoundOnceItIsBack`, `TestSecondLossOfASegmentResetsTheCursor`. Both fail without the fix.
 - **Cost:** the returned bodies are stored anew, so they take their space twice.
 - **Failed attempts:** none.
+
+## A returned segment whose number was reused
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `returned-segment-with-reused-number-loses-bodies`.
+- **Symptom:** the file replaced a newer segment with the same number. Ten of its 20 intact bodies stayed unreadable, and `bcr cluster remove` dropped their last copy.
+- **Cause:** the first fix let the index decide where a search starts. That also hid an older duplicate of a corrupt record, and a record that an earlier release had skipped.
+  The collection of orphans deleted such a duplicate. A body's lost mark outlasted its recovery, and let `remove` ignore a replica that might have the body.
+- **Fix:** a fetch first asks only the indexes. If a majority lacks the body, every replica searches every byte of its segments, in steps of about one segment, and reports
+  no absence before the end. This replaces the search of the tails. `remove` waits for it even for a body that is marked as lost. The mark is deleted once the body is present.
+  The collection reads the newest record of a claim before it discards an older one.
+- **Tests:** `TestFindCopySearchesAReturnedSegmentWhoseNumberWasReused`, `TestFindCopyReturnsAnOlderDuplicateOfACorruptBody`,
+  `TestFindCopyReturnsRecordsThatTheIndexLacksWhileTheSegmentGrows`, `TestRecoveredBodyNoLongerCountsAsLost`, `TestPossibleCopyOfALostBodyFailsAVerificationButNotAStart`.
+  Each fails without the fix. `TestFindCopyReportsNoAbsenceUntilEverySegmentIsSearched` covers the steps.
+- **Cost:** while a body is lost, each replica reads all segments once after each start, keeps 8 bytes for each record, and gets two requests for each attempt.
+  A bad sector in any segment then delays `remove` until its file is moved away. A request of an earlier release for an absent body also advances the search.
+- **Failed attempts:** the search of the tails.

@@ -1,6 +1,9 @@
 package replica
 
-import "testing"
+import (
+	"context"
+	"testing"
+)
 
 // LimitRetainedLog makes the replicas of a test retain about retainedBytes of log, whatever a peer requests.
 func LimitRetainedLog(t *testing.T, retainedBytes uint64) {
@@ -11,3 +14,8 @@ func LimitRetainedLog(t *testing.T, retainedBytes uint64) {
 
 // BlockEventLoop suspends the event loop until released is closed.
 func (r *Replica) BlockEventLoop(released <-chan struct{}) { r.postEvent(func() { <-released }) }
+
+// WaitForTransition is waitForTransition with a timeout that has passed.
+func (r *Replica) WaitForTransition(ctx context.Context, membership Membership) error {
+	return r.waitForTransition(ctx, membership, 0)
+}

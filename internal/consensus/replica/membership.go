@@ -17,6 +17,8 @@ const (
 	retryInterval   = 100 * time.Millisecond
 	handoverTimeout = 5 * time.Second
 	resignTimeout   = time.Second
+	// transitionTimeout covers an election and the restart of a voter.
+	transitionTimeout = 45 * time.Second
 	// preconditionInterval is the time between checks of a waiting change's Precondition.
 	preconditionInterval = time.Second
 	// maxRefusingIntervals is the number of those intervals after which a change ends on a replica that refuses requests.
@@ -112,7 +114,7 @@ func (r *Replica) reconcileMembership(ctx context.Context, precondition Precondi
 			if err := r.waitForBodies(ctx, status.Membership.GetVoters(), statemachine.CommitIndex(status.Membership.Index)); err != nil {
 				return 0, apierror.New(apierror.OutcomeUnknown, "the membership is changed, but bodies are still being copied: %v", err)
 			}
-			if err := r.waitForTransition(ctx, status.Membership); err != nil {
+			if err := r.waitForTransition(ctx, status.Membership, transitionTimeout); err != nil {
 				return 0, apierror.New(apierror.OutcomeUnknown, "the membership is changed, but a restart may still need the previous voters: %v", err)
 			}
 			return statemachine.CommitIndex(status.Membership.Index), nil

@@ -147,6 +147,14 @@ func TestWaitingMembershipChangeEndsOnAReplicaWithoutAQuorum(t *testing.T) {
 	require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err))
 }
 
+func TestWaitForTransitionNamesTheUnreachableVoters(t *testing.T) {
+	cluster := startCluster(t, 1, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	withoutCaller := replica.Membership{Members: []replica.Member{{ID: 2}, {ID: 3}}}
+	require.ErrorContains(t, cluster.replicas[1].WaitForTransition(ctx, withoutCaller), "replicas [2 3] are unreachable")
+}
+
 func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 	cluster := startCluster(t, 3, 4)
 	cluster.startReplica(4)

@@ -3,6 +3,9 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
@@ -15,8 +18,9 @@ import (
 const transitionMethod = "membership.transition"
 
 // waitForTransition returns once the voters of membership can restart without the previous voters. It asks the leader, because
-// a replica that has removed itself receives no further entries.
-func (r *Replica) waitForTransition(ctx context.Context, membership Membership) error {
+// a replica that has removed itself receives no further entries. After timeout, it fails if a voter is unreachable, since that
+// may be the leader.
+func (r *Replica) waitForTransition(ctx context.Context, membership Membership, timeout time.Duration) error {
 	voters, request := membership.GetVoters(), binary.BigEndian.AppendUint64(nil, membership.Index)
 	callVoter := func(ctx context.Context, i int) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
@@ -26,10 +30,14 @@ func (r *Replica) waitForTransition(ctx context.Context, membership Membership) 
 		}
 		return r.config.Transport.Call(ctx, voters[i], lanes.Raft, transitionMethod, request)
 	}
-	for {
+	isReachable := func(id uint64) bool { return id == r.config.ID || r.config.Transport.IsResponsive(id, lanes.Raft) }
+	for deadline := time.Now().Add(timeout); ; {
 		_, err := parallel.CallHedged(ctx, len(voters), retryInterval, callVoter)
 		if err == nil || wait.Sleep(ctx, retryInterval) != nil {
 			return err
+		}
+		if unreachable := slices.DeleteFunc(slices.Clone(voters), isReachable); len(unreachable) > 0 && time.Now().After(deadline) {
+			return fmt.Errorf("no leader has confirmed the change within %v, and replicas %v are unreachable", timeout, unreachable)
 		}
 	}
 }

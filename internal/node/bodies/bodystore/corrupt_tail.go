@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,43 +20,74 @@ const (
 	versionOffset    = 4
 	searchChunkBytes = 1 << 20
 	pageBytes        = 4 << 10
-	// maxFailedPageCount bounds the slow reads in one tail. Beyond it, a chunk with a read error is skipped whole.
+	// maxFailedPageCount bounds the slow reads in one segment. Beyond it, a chunk with a read error is skipped whole.
 	maxFailedPageCount = 256
+	// searchStepBytes is the amount read after which a step of the search starts no further segment.
+	searchStepBytes = 64 << 20
 )
 
-// tailRange is the part of a segment that may hold records which the index lacks: all of a damaged segment, and otherwise
-// what follows its indexed end.
-type tailRange struct {
-	start        location
-	end          int64
-	modifiedTime int64
+// VerifyFunc returns an error unless body has the members root of its claim.
+type VerifyFunc func(body []byte) error
+
+// candidate is a position with a valid record header. A client may have chosen those bytes, so they are never indexed, and
+// one neither replaces nor skips another.
+type candidate struct{ fingerprint, offset uint32 }
+
+func computeFingerprint(claimID common.Hash) uint32 { return crc32.Checksum(claimID[:], checksumTable) }
+
+func compareFingerprints(left, right candidate) int {
+	return cmp.Compare(left.fingerprint, right.fingerprint)
 }
 
-// tailContent is the result of searching a tailRange.
-type tailContent struct {
-	// offsets holds every position with a valid record header. A client may have chosen those bytes, so they are never
-	// indexed, and one neither replaces nor skips another.
-	offsets map[common.Hash][]int64
+// segmentVersion changes whenever the file of a segment is modified, replaced or closed.
+type segmentVersion struct {
+	segment      segmentNumber
+	size         int64
+	modifiedTime int64
+	isMutable    bool
+}
+
+// segmentContent is the immutable result of searching a segment.
+type segmentContent struct {
+	version segmentVersion
+	// candidates is sorted by fingerprint, and last is the one with the highest offset.
+	candidates []candidate
+	last       candidate
 	// readErr is the first failed read, which may hide a record.
 	readErr error
+	// checkCount is that of segmentSearch before the reads.
+	checkCount uint64
 }
 
-// corruptTails caches the search of the tails. A tail remains after a corrupt or unreadable header, and in a segment that was
-// absent during a replay.
-type corruptTails struct {
-	// isCurrent is cleared to make the next search list the segments again, and repeat the failed reads.
-	isCurrent atomic.Bool
+// segmentSearch caches a search of every byte of every segment, which does not depend on the index. Each step lists the
+// files, and reads some of those that have changed.
+type segmentSearch struct {
+	// checkCount counts the calls of CheckSegments. The failed reads are repeated after each.
+	checkCount atomic.Uint64
+	stepCount  atomic.Uint64
+
+	// mutex is held during a step, and guards the following fields. A step replaces contents, and never modifies it.
 	mutex     sync.Mutex
-	contents  map[tailRange]tailContent
+	stepBytes int64
+	contents  map[segmentNumber]segmentContent
+	stepErr   error
 }
 
-// searchCorruptTails returns a body of claimID that passes verify. It fails with ErrNotFound only if it could read every tail.
-func (s *Store) searchCorruptTails(claimID common.Hash, verify VerifyFunc) ([]byte, error) {
-	contents, readErr := s.getTailContents()
-	for tail, content := range contents {
+// FindCopy is Get for a caller that decides whether a body is lost. It returns ErrNotFound only if no segment has an intact
+// copy, whatever the index says. ErrUnreadable and ErrSearchIncomplete leave that open. It applies verify to each copy but
+// the indexed one.
+func (s *Store) FindCopy(claimID common.Hash, verify VerifyFunc) ([]byte, error) {
+	if body, err := s.Get(claimID); err == nil {
+		return body, nil
+	}
+	contents, stepErr := s.advanceSearch()
+	expected := candidate{fingerprint: computeFingerprint(claimID)}
+	var readErr error
+	for segment, content := range contents {
 		readErr = cmp.Or(readErr, content.readErr)
-		for _, offset := range content.offsets[claimID] {
-			body, err := s.readRecord(claimID, location{tail.start.Segment, offset})
+		i, _ := slices.BinarySearchFunc(content.candidates, expected, compareFingerprints)
+		for ; i < len(content.candidates) && content.candidates[i].fingerprint == expected.fingerprint; i++ {
+			body, err := s.readRecord(claimID, location{segment, int64(content.candidates[i].offset)})
 			if err == nil && verify(body) == nil {
 				return body, nil
 			}
@@ -63,75 +96,119 @@ func (s *Store) searchCorruptTails(claimID common.Hash, verify VerifyFunc) ([]by
 			}
 		}
 	}
-	if readErr != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreadable, readErr)
+	body, err := s.Get(claimID) // DeleteOrphans may have moved the record after the listing.
+	switch {
+	case err == nil:
+		return body, nil
+	case readErr == nil && errors.Is(stepErr, ErrSearchIncomplete):
+		return nil, stepErr
+	case readErr != nil || stepErr != nil:
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, cmp.Or(readErr, stepErr))
 	}
 	return nil, ErrNotFound
 }
 
-// getTailContents reads an unchanged, readable tail only once. The result is immutable, and incomplete with an error.
-func (s *Store) getTailContents() (map[tailRange]tailContent, error) {
-	s.tails.mutex.Lock()
-	defer s.tails.mutex.Unlock()
-	if s.tails.isCurrent.Swap(true) {
-		return s.tails.contents, nil
+// advanceSearch returns the result of a step that began after the call. Concurrent calls share one.
+func (s *Store) advanceSearch() (map[segmentNumber]segmentContent, error) {
+	search := &s.search
+	earlierCount := search.stepCount.Load()
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	if search.stepCount.CompareAndSwap(earlierCount, earlierCount+1) {
+		search.contents, search.stepErr = s.runSearchStep(search.contents, cmp.Or(search.stepBytes, searchStepBytes))
 	}
-	tails, err := s.listTails()
-	if err != nil {
-		s.tails.isCurrent.Store(false)
+	return search.contents, search.stepErr
+}
+
+func (s *Store) runSearchStep(previous map[segmentNumber]segmentContent, remainingBytes int64) (map[segmentNumber]segmentContent, error) {
+	checkCount := s.search.checkCount.Load()
+	versions, err := s.listSegmentVersions()
+	if len(versions) == 0 && err != nil {
+		return previous, err
 	}
-	contents := make(map[tailRange]tailContent, len(tails))
-	for _, tail := range tails {
-		content, isCached := s.tails.contents[tail]
-		if !isCached || content.readErr != nil {
-			content = s.searchTail(tail)
+	contents := make(map[segmentNumber]segmentContent, len(versions))
+	var closed, mutable, failed []segmentVersion
+	for _, version := range versions {
+		content, isCached := previous[version.segment]
+		if isCached {
+			contents[version.segment] = content
 		}
-		contents[tail] = content
+		switch {
+		case content.version == version && (content.readErr == nil || content.checkCount == checkCount):
+		case content.version == version:
+			failed = append(failed, version)
+		case version.isMutable:
+			mutable = append(mutable, version)
+		default:
+			closed = append(closed, version)
+		}
 	}
-	s.tails.contents = contents
+	// The mutable and the failed segments need reads again and again, so they must not precede the others.
+	for _, version := range slices.Concat(closed, mutable, failed) {
+		if remainingBytes <= 0 {
+			return contents, cmp.Or(err, ErrSearchIncomplete)
+		}
+		content, readBytes := s.searchSegment(version, previous[version.segment])
+		content.checkCount = checkCount
+		contents[version.segment], remainingBytes = content, remainingBytes-readBytes
+	}
 	return contents, err
 }
 
-// listTails returns the tails that it could determine, and the first error.
-func (s *Store) listTails() (tails []tailRange, firstErr error) {
+// listSegmentVersions returns the versions that it could determine, and the first error.
+func (s *Store) listSegmentVersions() (versions []segmentVersion, firstErr error) {
 	segments, firstErr := s.listSegments()
 	for _, segment := range segments {
-		info, err := s.config.FS.Stat(s.getSegmentPath(segment))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		start := location{Segment: segment}
-		isDamaged, damageErr := s.index.isDamaged(segment)
-		if err = cmp.Or(err, damageErr); err == nil && !isDamaged {
-			err = s.index.readValue(segment.encodeKey(endKeyPrefix), &start.Offset)
-		}
-		if firstErr = cmp.Or(firstErr, err); err == nil && info.Size()-start.Offset > recordHeaderBytes {
-			tails = append(tails, tailRange{start, info.Size(), info.ModTime().UnixNano()})
+		isMutable := uint32(segment) >= s.firstMutableSegment.Load()
+		if info, err := s.config.FS.Stat(s.getSegmentPath(segment)); err == nil {
+			versions = append(versions, segmentVersion{segment, info.Size(), info.ModTime().UnixNano(), isMutable})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	return tails, firstErr
+	return versions, firstErr
 }
 
-func (s *Store) searchTail(tail tailRange) tailContent {
-	file, err := s.config.FS.Open(s.getSegmentPath(tail.start.Segment))
+// searchSegment reads the whole file, unless the writer has only appended to it since previous.
+func (s *Store) searchSegment(version segmentVersion, previous segmentContent) (content segmentContent, readBytes int64) {
+	file, err := s.config.FS.Open(s.getSegmentPath(version.segment))
 	if errors.Is(err, fs.ErrNotExist) {
-		return tailContent{}
-	} else if err != nil {
-		return tailContent{readErr: err}
+		return content, 0
+	}
+	content = segmentContent{version: version, readErr: err}
+	if err != nil {
+		return content, 0
 	}
 	defer file.Close()
-	buffer := make([]byte, tail.end-tail.start.Offset)
-	content := tailContent{offsets: make(map[common.Hash][]int64), readErr: readAvailablePages(file, buffer, tail.start.Offset)}
+	var start int64
+	if previous.isPrefixOf(file, version) {
+		content.candidates, content.last = slices.Clone(previous.candidates), previous.last
+		start = previous.version.size - recordHeaderBytes + 1
+	}
+	buffer := make([]byte, version.size-start)
+	content.readErr = readAvailablePages(file, buffer, start)
 	reader := bytes.NewReader(buffer)
 	for offset := int64(0); offset+recordHeaderBytes <= reader.Size(); offset++ {
 		if buffer[offset+versionOffset] != formatVersion {
 			continue
 		}
 		if header, err := readRecordHeader(reader, offset); err == nil {
-			content.offsets[header.claimID] = append(content.offsets[header.claimID], tail.start.Offset+offset)
+			content.last = candidate{computeFingerprint(header.claimID), uint32(start + offset)}
+			content.candidates = append(content.candidates, content.last)
 		}
 	}
-	return content
+	slices.SortFunc(content.candidates, compareFingerprints)
+	return content, reader.Size()
+}
+
+// isPrefixOf reports whether file is the mutable segment that c describes, with more records. The last header of c
+// distinguishes it from a file that has replaced it.
+func (c segmentContent) isPrefixOf(file io.ReaderAt, version segmentVersion) bool {
+	if !c.version.isMutable || !version.isMutable || c.readErr != nil || len(c.candidates) == 0 || version.size <= c.version.size {
+		return false
+	}
+	header, err := readRecordHeader(file, int64(c.last.offset))
+	return err == nil && computeFingerprint(header.claimID) == c.last.fingerprint
 }
 
 // readAvailablePages fills buffer from the offset start, except for the unreadable pages. It returns the first read error.

@@ -12,9 +12,9 @@ import (
 
 // CheckSegments finds the segments that were deleted or truncated. If there is a new one, the cursor reverts to 0 in a new
 // generation, and Has reports only those of its bodies that it can read. It also indexes the records that have become readable,
-// and makes FindCopy search the segments that were put back.
+// and makes FindCopy repeat its failed reads.
 func (s *Store) CheckSegments() error {
-	defer s.tails.isCurrent.Store(false)
+	defer s.search.checkCount.Add(1)
 	return errors.Join(s.replayUnreadableSegments(), s.findTruncatedSegments())
 }
 
@@ -92,7 +92,6 @@ func (s *Store) resetCursor(updates ...indexUpdate) error {
 	s.recoveryMutex.Lock()
 	defer s.recoveryMutex.Unlock()
 	s.generation++
-	s.tails.isCurrent.Store(false)
 	return s.index.writeUpdates(append(updates, indexUpdate{key: []byte(cursorKey)})...)
 }
 
@@ -135,12 +134,20 @@ func (x *index) addMissingEnds() error {
 
 func encodeLostKey(claimID common.Hash) []byte { return append([]byte{lostKeyPrefix}, claimID[:]...) }
 
-// MarkLost records that every replica was found to lack the body of a claim. The record lasts until the index loses entries.
+// MarkLost records that every replica was found to lack the body of a claim. The record lasts until ClearLost, or until the index loses entries.
 func (s *Store) MarkLost(claimID common.Hash) error {
 	if s.IsLost(claimID) {
 		return nil
 	}
 	return s.index.writeUpdates(indexUpdate{encodeLostKey(claimID), true})
+}
+
+// ClearLost deletes the record of MarkLost, if there is one.
+func (s *Store) ClearLost(claimID common.Hash) error {
+	if !s.IsLost(claimID) {
+		return nil
+	}
+	return s.index.writeUpdates(indexUpdate{key: encodeLostKey(claimID)})
 }
 
 // IsLost reports whether the record of MarkLost exists and is readable.

@@ -88,13 +88,19 @@ func (s *Store) deleteIfOrphan(claimID common.Hash, record location, isSealed Se
 	s.locationMutex.Lock()
 	defer s.locationMutex.Unlock()
 	newest, err := s.index.findBody(claimID)
-	if err != nil || newest != record && newest.Segment != 0 {
+	if err != nil {
 		return false, err
 	}
-	if isLive, err = isSealed(claimID); isLive && newest.Segment == 0 {
-		err = s.indexRecord(claimID, record) // It may be the only copy.
+	isSuperseded := newest != record && newest.Segment != 0
+	if isSuperseded {
+		if _, err := s.readRecord(claimID, newest); err == nil {
+			return false, nil
+		}
 	}
-	if err != nil || isLive {
+	if isLive, err = isSealed(claimID); isLive && newest != record {
+		err = s.indexRecord(claimID, record) // It may be the only intact copy.
+	}
+	if err != nil || isLive || isSuperseded {
 		return isLive, err
 	}
 	return false, s.index.writeUpdates(indexUpdate{key: encodeBodyKey(claimID)})

@@ -38,6 +38,8 @@ var (
 	ErrCorrupt = errors.New("corrupt body record")
 	// ErrUnreadable means that a read error may hide an intact body.
 	ErrUnreadable = errors.New("a body segment is unreadable")
+	// ErrSearchIncomplete means that some segments have yet to be searched for a body. Repeat the call, which continues the search.
+	ErrSearchIncomplete = errors.New("the search of the body segments is incomplete")
 	// ErrBacklog means that too many writes are waiting for the disk. Retry after a backoff.
 	ErrBacklog = errors.New("too many body writes are waiting for the disk")
 
@@ -73,7 +75,7 @@ type Store struct {
 	// recoveryMutex is held exclusively while the index is opened and replayed, and guards generation.
 	recoveryMutex sync.RWMutex
 	generation    uint64
-	tails         corruptTails
+	search        segmentSearch
 }
 
 // Open opens or creates a store. On a full or failing disk, the store refuses writes until the disk recovers.

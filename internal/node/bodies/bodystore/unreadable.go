@@ -3,48 +3,10 @@ package bodystore
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/ethereum/go-ethereum/common"
 )
-
-var errIndexRecovering = errors.New("the body index is being recovered")
-
-// VerifyFunc returns an error unless body has the members root of its claim.
-type VerifyFunc func(body []byte) error
-
-// FindCopy is Get for a caller that decides whether a body is lost. It returns ErrNotFound only if the store has no intact
-// copy, and ErrUnreadable if a failed system call leaves that open. It applies verify only to records that the index lacks.
-func (s *Store) FindCopy(claimID common.Hash, verify VerifyFunc) ([]byte, error) {
-	if body, err := s.Get(claimID); err == nil {
-		return body, nil
-	}
-	// The index is incomplete during a replay, which can outlast any request.
-	if !s.recoveryMutex.TryRLock() {
-		return nil, errIndexRecovering
-	}
-	defer s.recoveryMutex.RUnlock()
-	// The list precedes the second lookup, because a replay adds a segment's records before it removes the segment from the list.
-	unreplayed, err := s.index.listLocations(readErrorKeyPrefix)
-	if err != nil {
-		return nil, err
-	}
-	body, err := s.Get(claimID)
-	if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
-		return body, err
-	}
-	body, searchErr := s.searchCorruptTails(claimID, verify)
-	switch {
-	case searchErr == nil:
-		return body, nil
-	case isDiskFailure(err):
-		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
-	case len(unreplayed) > 0:
-		return nil, fmt.Errorf("%w: %s", ErrUnreadable, s.getSegmentPath(unreplayed[0].Segment))
-	}
-	return nil, searchErr
-}
 
 // listLocations returns the offset that each segment has under prefix.
 func (x *index) listLocations(prefix byte) (starts []location, err error) {

@@ -179,7 +179,6 @@ func (w *writer) recoverIndex(isCorrupt bool) error {
 	w.store.recoveryMutex.Lock()
 	defer w.store.recoveryMutex.Unlock()
 	w.store.generation++
-	w.store.tails.isCurrent.Store(false)
 	w.store.index.closeDatabase()
 	if !isCorrupt {
 		if err := w.openIndex(); err == nil || isDiskFailure(err) && !failstop.IsUnreadable(w.store.config.FS, err) {

@@ -35,6 +35,10 @@ const (
 var (
 	// errNoReachableCopy means that a majority of the replicas supply no body, and one of them has a read error or another is disconnected.
 	errNoReachableCopy = errors.New("no reachable replica has the body")
+	// errNoMajority means that too few replicas are connected to tell whether a body exists.
+	errNoMajority = errors.New("no majority")
+	// errPossibleCopy means that a connected replica may have a body, because of a read error or an incomplete search.
+	errPossibleCopy = fmt.Errorf("%w", errNoReachableCopy)
 	// errNoCopy means that every replica lacks a body.
 	errNoCopy = fmt.Errorf("%w, and all are reachable", errNoReachableCopy)
 )
@@ -107,10 +111,27 @@ func (s *Syncer) fetchForRepair(ctx context.Context, reference Reference) ([]byt
 	return body, err
 }
 
-// fetchBody asks the peers one at a time until one returns a body that matches the members root.
+// fetchBody returns a body that matches the members root. Only if the indexes of a majority lack it, the replicas search their segments.
 func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout time.Duration) ([]byte, error) {
+	body, err := s.askPeers(ctx, reference, timeout, []byte{indexOnlyPrefix})
+	if !errors.Is(err, errNoReachableCopy) {
+		return body, err
+	}
+	body, localErr := s.findLastCopy(reference)
+	if localErr == nil {
+		return body, nil
+	}
+	body, err = s.askPeers(ctx, reference, timeout, nil)
+	if errors.Is(err, errNoReachableCopy) && !errors.Is(err, errPossibleCopy) && errors.Is(localErr, errPossibleCopy) {
+		return nil, localErr
+	}
+	return body, err
+}
+
+// askPeers asks the peers one at a time until one returns the body. Its errors assume that this replica lacks it.
+func (s *Syncer) askPeers(ctx context.Context, reference Reference, timeout time.Duration, requestPrefix []byte) ([]byte, error) {
 	peers := s.config.Transport.ListPeers()
-	lackingCount := 1 // It includes the replicas that have a read error.
+	lackingCount := 1 // It includes the replicas that have a read error or an incomplete search.
 	var failure, readErr error
 	var disconnectedIDs []uint64
 	remaining := slices.Clone(peers)
@@ -118,7 +139,7 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 	for len(remaining) > 0 {
 		peerID := s.peers.startFetch(remaining)
 		remaining = slices.DeleteFunc(remaining, func(id uint64) bool { return id == peerID })
-		body, err := s.fetchFromPeer(ctx, peerID, reference, timeout)
+		body, err := s.fetchFromPeer(ctx, peerID, reference, timeout, requestPrefix)
 		s.peers.finishFetch(peerID, err == nil || apierror.ReasonOf(err) == apierror.NotFound)
 		switch {
 		case err == nil:
@@ -128,6 +149,8 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 			lackingCount++
 		case apierror.ReasonOf(err) == apierror.StorageFailure:
 			lackingCount, readErr = lackingCount+1, describeReadError(peerID, err)
+		case apierror.ReasonOf(err) == apierror.Recovering:
+			lackingCount, readErr = lackingCount+1, cmp.Or(readErr, describeIncompleteSearch(peerID))
 		case ctx.Err() != nil || s.config.Transport.IsConnected(peerID, lanes.Body):
 			failure = err
 		default:
@@ -140,16 +163,16 @@ func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout tim
 	case readErr != nil && lackingCount > replicaCount/2:
 		failure = readErr
 	case lackingCount == replicaCount:
-		return s.findLastCopy(reference)
+		failure = errNoCopy
 	case lackingCount > replicaCount/2:
 		failure = fmt.Errorf("%w, and replicas %v are unreachable", errNoReachableCopy, disconnectedIDs)
 	default:
-		failure = fmt.Errorf("only %d of %d replicas are reachable, and replicas %v are not", lackingCount, replicaCount, disconnectedIDs)
+		failure = fmt.Errorf("%w: only %d of %d replicas are reachable, and replicas %v are not", errNoMajority, lackingCount, replicaCount, disconnectedIDs)
 	}
 	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)
 }
 
-// findLastCopy reads the local copy of a body that every peer lacks.
+// findLastCopy searches this replica's segments.
 func (s *Syncer) findLastCopy(reference Reference) ([]byte, error) {
 	body, err := s.config.Store.FindCopy(reference.ClaimID, reference.verifyBody)
 	if err == nil {
@@ -159,7 +182,8 @@ func (s *Syncer) findLastCopy(reference Reference) ([]byte, error) {
 	case err == nil:
 		return body, nil
 	case errors.Is(err, bodystore.ErrNotFound):
-		err = errNoCopy
+	case errors.Is(err, bodystore.ErrSearchIncomplete):
+		err = describeIncompleteSearch(s.config.Transport.ID())
 	default:
 		err = describeReadError(s.config.Transport.ID(), err)
 	}
@@ -169,13 +193,17 @@ func (s *Syncer) findLastCopy(reference Reference) ([]byte, error) {
 func (r Reference) verifyBody(body []byte) error { return bodystore.Verify(body, r.MembersRoot) }
 
 func describeReadError(replicaID uint64, cause error) error {
-	return fmt.Errorf("%w, but replica %d may have it: %w; if that error is permanent, move the file away", errNoReachableCopy, replicaID, cause)
+	return fmt.Errorf("%w, but replica %d may have it: %w; if that error is permanent, move the file away", errPossibleCopy, replicaID, cause)
 }
 
-func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference, timeout time.Duration) ([]byte, error) {
+func describeIncompleteSearch(replicaID uint64) error {
+	return fmt.Errorf("%w, but replica %d may have it: %w", errPossibleCopy, replicaID, bodystore.ErrSearchIncomplete)
+}
+
+func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Reference, timeout time.Duration, requestPrefix []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	body, err := s.config.Transport.Call(ctx, peerID, lanes.Body, methodGet, slices.Concat(reference.MembersRoot[:], reference.ClaimID[:]))
+	body, err := s.config.Transport.Call(ctx, peerID, lanes.Body, methodGet, slices.Concat(requestPrefix, reference.MembersRoot[:], reference.ClaimID[:]))
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +215,13 @@ func (s *Syncer) fetchFromPeer(ctx context.Context, peerID uint64, reference Ref
 
 func (s *Syncer) handleGet(_ context.Context, _ uint64, request []byte) ([]byte, error) {
 	reference := Reference{ClaimID: common.BytesToHash(request)}
+	if len(request) == 1+2*common.HashLength && request[0] == indexOnlyPrefix {
+		body, err := s.config.Store.Get(reference.ClaimID)
+		if err != nil {
+			return nil, apierror.New(apierror.NotFound, "%v", err)
+		}
+		return body, nil
+	}
 	verify := func([]byte) error { return nil } // An earlier build sends no members root.
 	if len(request) == 2*common.HashLength {
 		reference.MembersRoot = common.Hash(request)
@@ -195,6 +230,9 @@ func (s *Syncer) handleGet(_ context.Context, _ uint64, request []byte) ([]byte,
 	body, err := s.config.Store.FindCopy(reference.ClaimID, verify)
 	if errors.Is(err, bodystore.ErrNotFound) {
 		return nil, apierror.New(apierror.NotFound, "%v", err)
+	}
+	if errors.Is(err, bodystore.ErrSearchIncomplete) {
+		return nil, apierror.New(apierror.Recovering, "%v", err)
 	}
 	if errors.Is(err, bodystore.ErrUnreadable) {
 		return nil, apierror.New(apierror.StorageFailure, "%v", err)
