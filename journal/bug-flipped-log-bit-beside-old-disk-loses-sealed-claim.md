@@ -17,3 +17,6 @@
 - **Failed attempt:** once every voter had replied, the replicas still proceeded below an index that a damaged log knew to be committed (`unrefillable-log-drops-committed-entries`).
   They now wait until an intact log reaches it. If its only copy is gone, that takes a restore or a vouch (`TestNoReplicaProceedsBelowTheCommitIndexOfADamagedLog`,
   `TestOthersWaitForADamagedLogWhoseStateHasTheLastCopy`).
+- **Failed attempt:** after such a vouch, the new leader reused the lost entries' term, so the damaged replica took its own for the leader's, and diverged
+  (`vouch-for-intact-replicas-diverges-damaged-one`). A vouch now raises the term to the highest that a peer has reported, and a later term ends the wait for that index
+  (`TestDamagedLogFollowsReplicasThatGaveUpItsEntries`).

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"bytes"
 	"os"
 	"os/exec"
@@ -19,21 +20,32 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 )
 
-// startDev runs bcr dev until it is ready, and returns the shell commands that it suggests.
+// startDev runs bcr dev until it is ready, and returns the shell commands that it suggests. The ports of an existing cluster are
+// fixed, and another test can have taken them since it stopped, so it waits for them.
 func startDev(t *testing.T, directory string, arguments ...string) (dev *exec.Cmd, suggestions []string) {
-	dev = exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "dev", "--data-dir", directory, "--base-port=0",
-		"--replicas=3", "--watchers=1", "--source-arg=--blocks=100")
-	dev.Args, dev.Stderr = append(dev.Args, arguments...), os.Stderr
-	output, err := dev.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, dev.Start())
-	for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "is ready"); {
-		require.True(t, lines.Scan(), "bcr dev exited")
-		if suggestion, isIndented := strings.CutPrefix(lines.Text(), "  "); isIndented {
-			suggestions = append(suggestions, suggestion)
+	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		dev = exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "dev", "--data-dir", directory, "--base-port=0",
+			"--replicas=3", "--watchers=1", "--source-arg=--blocks=100")
+		errorPath := filepath.Join(t.TempDir(), "stderr")
+		errorFile, err := os.Create(errorPath)
+		require.NoError(t, err)
+		dev.Args, dev.Stderr = append(dev.Args, arguments...), errorFile
+		output, err := dev.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, cmp.Or(dev.Start(), errorFile.Close()))
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			if strings.Contains(lines.Text(), "is ready") {
+				return dev, suggestions
+			}
+			if suggestion, isIndented := strings.CutPrefix(lines.Text(), "  "); isIndented {
+				suggestions = append(suggestions, suggestion)
+			}
 		}
+		exitErr := dev.Wait()
+		message, err := os.ReadFile(errorPath)
+		require.NoError(t, err)
+		require.True(t, strings.Contains(string(message), "address already in use") && time.Now().Before(deadline), "bcr dev exited with %v: %s", exitErr, message)
 	}
-	return dev, suggestions
 }
 
 func runShell(t *testing.T, commands []string) string {

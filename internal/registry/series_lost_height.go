@@ -10,7 +10,7 @@ import (
 // findLostHeight returns Series.lost_height of listed[index]. filters has the filter of each element of listed.
 func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) *uint64 {
 	retired := listed[index]
-	if !retired.GetRetired() || retired.GetAcceptsRepairs() || retired.GetRetractionCount() == 0 {
+	if !retired.GetRetired() || retired.GetRetractionCount() == 0 {
 		return nil
 	}
 	coversTerms := func(isSelected func(*bcrv1.Series) bool) bool {
@@ -31,11 +31,11 @@ func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) 
 		return coversTerms(func(series *bcrv1.Series) bool {
 			firstHeight := series.GetDefinition().FirstHeight
 			return series != retired && firstHeight != nil && *firstHeight <= fromHeight &&
-				(!series.GetRetired() || series.GetAcceptsRepairs() || getEndHeight(series) > throughHeight)
+				(!series.GetRetired() || getEndHeight(series) > throughHeight)
 		})
 	}
 	for _, gap := range retired.GetGaps() {
-		if !isTakenOver(gap.GetFromHeight(), gap.GetThroughHeight()) {
+		if !retired.GetAcceptsRepairs() && !isTakenOver(gap.GetFromHeight(), gap.GetThroughHeight()) {
 			return new(gap.GetFromHeight())
 		}
 	}
@@ -45,10 +45,14 @@ func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) 
 	return nil
 }
 
-// getEndHeight returns the height at which series continues.
+// getEndHeight returns the height at which series continues, once keepers have repaired its gaps.
 func getEndHeight(series *bcrv1.Series) uint64 {
-	if series.TipHeight == nil {
-		return series.GetDefinition().GetFirstHeight()
+	endHeight := series.GetDefinition().GetFirstHeight()
+	if series.TipHeight != nil {
+		endHeight = series.GetTipHeight() + 1
 	}
-	return series.GetTipHeight() + 1
+	if gaps := series.GetGaps(); series.GetAcceptsRepairs() && len(gaps) > 0 {
+		return max(endHeight, gaps[len(gaps)-1].GetThroughHeight()+1)
+	}
+	return endHeight
 }

@@ -48,3 +48,23 @@ func TestLostHeightOfARetiredSeriesIsReportedUntilItsSuccessorCoversIt(t *testin
 		})
 	}
 }
+
+func TestLaterLossDoesNotHideALostHeight(t *testing.T) {
+	state := registrytest.New(t)
+	state.RulesVersion = 3
+	state.AddSeries(0)
+	var seals []*registry.Seal
+	for fromHeight := uint64(0); fromHeight < 30; fromHeight += 10 {
+		state.AddBlocks(9)
+		state.AddBlocks(1, newLiquidations(0, 1)...)
+		seals = append(seals, state.Seal(state.NewSeriesClaim(fromHeight, fromHeight+9), ledger.Position{Height: fromHeight + 9}))
+	}
+	state.MustApply(registry.EncodeRetireSeries(registrytest.SeriesName))
+	state.AddSeries(30)
+	require.Nil(t, state.Refute(seals[2], ledger.Position{Height: 29}).Err)
+	state.RulesVersion = 4
+	require.Nil(t, state.Refute(seals[1], ledger.Position{Height: 19}).Err)
+	listed, err := state.View().ListSeries()
+	require.NoError(t, err)
+	require.Equal(t, new(uint64(20)), listed.GetSeries()[0].LostHeight)
+}

@@ -61,7 +61,7 @@ func (q *quorum) recordEcho(sentAtMs uint64) {
 }
 
 func (q *quorum) createNoQuorumError() error {
-	if _, isMember := q.core.state.membership.FindMember(q.core.config.ID); !isMember {
+	if _, isMember := q.core.state.membership.FindMember(q.core.config.ID); !isMember || q.core.senders.hasMissedOwnRemoval() {
 		return apierror.New(apierror.NoQuorum, "replica %d was removed from the cluster", q.core.config.ID)
 	}
 	duration := q.core.environment.Now() - q.getLastEvidenceTime()

@@ -9,6 +9,9 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
+// removalProbeDelay is how long a replica lacks a quorum before it asks whether it was removed. A leader sends it nothing further.
+const removalProbeDelay = time.Second
+
 // senders decides whose messages the replica processes. A certificate is not enough, since it outlives a removal.
 //
 // Only members can propose. The other messages that change a log or a term may also come from a member whose addition
@@ -69,4 +72,9 @@ func (s *senders) handleProbeReply(from uint64, reply *pb.ProbeReply) {
 	if isMember && reply.GetEpoch() == s.core.log.Epoch && reply.GetCommitIndex() > s.newestLog.GetCommitIndex() {
 		s.newestLog = reply
 	}
+}
+
+// hasMissedOwnRemoval reports whether a member with a newer log lists this replica as removed.
+func (s *senders) hasMissedOwnRemoval() bool {
+	return s.newestLog.GetCommitIndex() > s.core.log.CommitIndex && slices.Contains(s.newestLog.GetRemovedIds(), s.core.config.ID)
 }

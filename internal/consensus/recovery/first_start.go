@@ -29,6 +29,10 @@ func (p *Procedure) evaluateFirstStart(own *pb.ProbeReply) {
 	if len(agreeing) < len(p.probed) {
 		p.description += genesisMismatchDescription
 	}
+	if different := agreeing.excludeReplies(func(reply *pb.ProbeReply) bool { return getLast(reply) == getLast(own) }); len(different) > 0 {
+		p.description = fmt.Sprintf("its state ends at index %d, unlike that of the replicas %v; after a restore, copy the restored data directory again "+
+			"to each replica whose log reports a corrupt state", getLast(own).Index, slices.Sorted(maps.Keys(different)))
+	}
 	for _, reply := range append(slices.Collect(maps.Values(p.probed)), own) {
 		if others := slices.DeleteFunc(slices.Clone(reply.GetKnownMemberIds()), func(id uint64) bool { return slices.Contains(voters, id) }); len(others) > 0 {
 			p.description = fmt.Sprintf("no reachable replica has a log, but the replicas %v may hold the registry; start them, or restore a backup; "+

@@ -171,6 +171,9 @@ func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 // HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
 func (p *Procedure) HasSkippedFence() bool { return p.leaderTerm != 0 }
 
+// GetMaxTerm returns the highest term that another replica has reported in the present attempt, or 0.
+func (p *Procedure) GetMaxTerm() uint64 { return p.probed.getMaxTerm() }
+
 // GetRefusal returns why the procedure can never finish with this disk, or nil.
 func (p *Procedure) GetRefusal() error { return p.refusal }
 

@@ -12,19 +12,23 @@ func (p *Procedure) GetRefillIndex() uint64 {
 	return p.suffix.GetRefillIndex()
 }
 
-// GetSuffixCommitIndex returns the commit index that the damaged log had recorded, or 0.
+// GetSuffixCommitIndex returns the commit index that the damaged log had recorded, or 0. A leader of a later term has
+// every such entry, unless the operator has given it up.
 func (p *Procedure) GetSuffixCommitIndex() uint64 {
-	if !p.hasSuffix() {
+	if !p.hasSuffix() || getLast(p.newestLog).Term > p.suffix.Last.Term {
 		return 0
 	}
 	return p.suffix.CommitIndex
 }
 
 // findKnownCommitIndex returns the highest index that the own log or one of received, even a damaged one, knows to be committed.
-func (p *Procedure) findKnownCommitIndex(received replies) uint64 {
+// It ignores the logs that end in an earlier term than newest.
+func (p *Procedure) findKnownCommitIndex(received replies, newest *pb.ProbeReply) uint64 {
 	commitIndex := p.GetSuffixCommitIndex()
 	for _, reply := range received {
-		commitIndex = max(commitIndex, reply.GetCommitIndex(), reply.GetSuffixCommitIndex())
+		if commitIndex = max(commitIndex, reply.GetSuffixCommitIndex()); getLast(reply).Term >= getLast(newest).Term {
+			commitIndex = max(commitIndex, reply.GetCommitIndex())
+		}
 	}
 	return commitIndex
 }

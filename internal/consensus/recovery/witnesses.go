@@ -56,7 +56,7 @@ func (p *Procedure) checkCoverage(received replies, newest *pb.ProbeReply) bool 
 			return false
 		}
 	}
-	if commitIndex := p.findKnownCommitIndex(received); commitIndex > getLast(newest).Index {
+	if commitIndex := p.findKnownCommitIndex(received, newest); commitIndex > getLast(newest).Index {
 		p.description = fmt.Sprintf("a damaged log shows that index %d was committed, and the intact ones end at %d; "+
 			"start every voter, and if the wait continues, restore a backup", commitIndex, getLast(newest).Index)
 		return false

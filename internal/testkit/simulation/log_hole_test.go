@@ -172,13 +172,18 @@ func TestNoReplicaProceedsBelowTheCommitIndexOfADamagedLog(t *testing.T) {
 	require.ErrorContains(t, holders[2].getStatus().Refusal, "was committed")
 }
 
-func TestOthersWaitForADamagedLogWhoseStateHasTheLastCopy(t *testing.T) {
-	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 1)
-	for _, started := range holders {
+func (c *cluster) startWithVouch(hosts []*host) {
+	for _, started := range hosts {
 		started.startProcess()
 		c.runFor(10 * time.Millisecond)
-		require.NoError(t, c.vouchForHost(started))
+		require.NoError(c.t, c.vouchForHost(started))
 	}
+	c.waitUntilReady(hosts...)
+}
+
+func TestOthersWaitForADamagedLogWhoseStateHasTheLastCopy(t *testing.T) {
+	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 1)
+	c.startWithVouch(holders)
 	c.runFor(3 * time.Second)
 	require.NoError(t, holders[2].process.store.Sync())
 	for _, stopped := range holders {
@@ -192,4 +197,29 @@ func TestOthersWaitForADamagedLogWhoseStateHasTheLastCopy(t *testing.T) {
 	c.discoveringUntil = c.now + 5*time.Second // Only the damaged log waits for that.
 	c.startHosts()
 	require.Greater(t, c.requireWrite(holders[0]), index)
+}
+
+func TestDamagedLogFollowsReplicasThatGaveUpItsEntries(t *testing.T) {
+	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 1)
+	c.startWithVouch(holders) // The intact replicas miss this term.
+	for range 400 {
+		index = c.requireWrite(holders[0])
+	}
+	for _, stopped := range holders {
+		stopped.cutPower()
+	}
+	c.ignoresInvariants = true
+	damaged := holders[2]
+	acknowledged, _ := damaged.openLog()
+	holders[0].disk, holders[1].disk, damaged.disk.state = oldDisk, newDisk(), newDisk().state
+	damaged.damageOlderRecord()
+	c.startHostsExcept(nil)
+	c.runFor(3 * time.Second)
+	intact := slices.DeleteFunc(slices.Clone(c.hosts), func(other *host) bool { return other == damaged || other == holders[1] })
+	for _, vouched := range intact {
+		require.NoError(t, c.vouchForHost(vouched))
+	}
+	c.waitUntilReady(c.hosts...)
+	require.Less(t, c.requireWrite(damaged), index)
+	require.Greater(t, damaged.getStatus().AppliedTerm, acknowledged.GetLast().Term)
 }

@@ -248,3 +248,14 @@ func TestSoleVoterOfAShrunkClusterDistrustsItsDisk(t *testing.T) {
 	c.waitUntilReady(sole, added[0], added[1])
 	require.Greater(t, c.requireWrite(sole), index)
 }
+
+func TestReplicaThatMissedItsRemovalLearnsOfIt(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, followers := c.getRoles()
+	c.partitionNetwork(followers[0])
+	require.NoError(t, c.waitForAnswer(c.changeMembership(leader, core.MembershipChange{Member: core.Member{ID: followers[0].id}, Remove: true})))
+	c.runFor(2 * time.Second)
+	c.healNetwork()
+	c.runFor(2 * time.Second)
+	require.ErrorContains(t, followers[0].getStatus().Refusal, "was removed")
+}

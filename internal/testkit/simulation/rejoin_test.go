@@ -102,6 +102,18 @@ func TestDiskFromBeforeARestoreIsRefused(t *testing.T) {
 	require.Greater(t, wiped.getStatus().AppliedIndex, restoredIndex+statemachine.CommitIndex(40))
 }
 
+func TestFirstStartNamesAReplicaWithAnotherState(t *testing.T) {
+	c := startCluster(t, 3)
+	require.NoError(t, c.hosts[0].process.store.BeginEpoch(7, false))
+	restored := disk{log: newDisk().log, state: c.hosts[0].disk.copySynced().state}
+	c.ignoresInvariants = true
+	c.hosts[0].restartWithDisk(restored)
+	c.hosts[1].restartWithDisk(restored)
+	c.hosts[2].restartWithDisk(newDisk())
+	c.runFor(time.Second)
+	require.ErrorContains(t, c.hosts[0].getStatus().Refusal, "unlike that of the replicas [3]")
+}
+
 func TestFrequentShutdownsDoNotPreventCompaction(t *testing.T) {
 	c := startCluster(t, 3)
 	_, followers := c.getRoles()
