@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/internal/node/backup"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
@@ -53,6 +54,15 @@ func TestRestoredReplicaServesOnlyTheRestoredData(t *testing.T) {
 		}
 		require.ErrorContains(t, err, test.expected)
 	}
+	installData(restoredData)
+	tables, err := filepath.Glob(filepath.Join(installedData, provision.StateDirectory, "*", "*.sst"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	content[0] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	require.ErrorContains(t, backup.AcceptRestoredFiles(installedData), filepath.Base(tables[0]))
+
 	installData(restoredData)
 	var audited cliv1.AuditReport
 	startCluster(t, config).runAsOperator(&audited, "audit")

@@ -4,46 +4,57 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 )
 
-// manifestFile lists the files of a restored data directory with their sizes, until its replica first starts.
+// manifestFile lists the files of a restored data directory with their checksums, until its replica first starts.
 const manifestFile = "RESTORED"
 
-// listFileSizes returns the size of each file in the stores of dataDirectory, by its relative path.
-func listFileSizes(dataDirectory string) (map[string]int64, error) {
-	sizes := map[string]int64{}
+// computeChecksums returns the checksum of each file in the stores of dataDirectory, by its relative path.
+func computeChecksums(dataDirectory string) (map[string]uint64, error) {
+	checksums := map[string]uint64{}
 	for _, store := range []string{provision.LogDirectory, provision.StateDirectory, provision.BodiesDirectory, provision.HeadersDirectory} {
 		err := fs.WalkDir(os.DirFS(dataDirectory), store, func(name string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
 			}
-			info, err := entry.Info()
-			if err == nil {
-				sizes[name] = info.Size()
-			}
+			checksums[name], err = hashFile(filepath.Join(dataDirectory, name))
 			return err
 		})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	return sizes, nil
+	return checksums, nil
+}
+
+func hashFile(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	digest := xxhash.New()
+	_, err = io.Copy(digest, file)
+	return digest.Sum64(), err
 }
 
 func writeManifest(dataDirectory string) error {
-	sizes, err := listFileSizes(dataDirectory)
+	checksums, err := computeChecksums(dataDirectory)
 	if err != nil {
 		return err
 	}
-	content, err := json.Marshal(sizes)
+	content, err := json.Marshal(checksums)
 	if err != nil {
 		return err
 	}
@@ -58,20 +69,20 @@ func AcceptRestoredFiles(dataDirectory string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var expected map[string]int64
+	var expected map[string]uint64
 	if err == nil {
 		err = json.Unmarshal(content, &expected)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
-	actual, err := listFileSizes(dataDirectory)
+	actual, err := computeChecksums(dataDirectory)
 	if err != nil {
 		return err
 	}
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected))) {
-		actualSize, isPresent := actual[name]
-		if expectedSize, isExpected := expected[name]; isPresent != isExpected || actualSize != expectedSize {
+		actualChecksum, isPresent := actual[name]
+		if expectedChecksum, isExpected := expected[name]; isPresent != isExpected || actualChecksum != expectedChecksum {
 			return fmt.Errorf("%s differs from what bcr restore wrote, for example in %s: move that directory away, and copy the restored one again", dataDirectory, name)
 		}
 	}
