@@ -46,3 +46,8 @@ Both tests were wrong. Their replacements pass with 200 of 200 seeds.
 ## Ports
 
 `TestRestoredReplicaServesOnlyTheRestoredData` failed once because another test had taken the ports of its stopped cluster. The tests that restart a cluster now wait for its ports.
+
+## A restarted `bcr dev` whose ports were taken
+
+`TestDevIsReadyOnlyOnceItsSourceHasAnIndex` failed once, because another package's cluster took its block of ports between two starts. `startDev` now waits for the block, as
+`devnet.StartWhenPortsAreFree` does. Any other exit still fails the test.
