@@ -19,3 +19,6 @@ not record the series' end.
 and ends below its successors. At first only its text did, while `--json` showed nothing and `bcr cluster status --require-clean` exited 0, also for a listed gap of such a series.
 The registry now reports either as `Series.lost_height`, which fails the `keepers` link (`TestLostHeightOfARetiredSeriesIsReportedUntilItsSuccessorCoversIt`,
 `TestKeepersLinkFailsWhileARetiredSeriesHasALostHeight`).
+
+A second loss after the upgrade at first hid the `lost_height` (`second-loss-hides-lost-height`). A series that accepts repairs now counts only up to the end of those
+(`TestLaterLossDoesNotHideALostHeight`).

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func TestOperatorChangesSeriesAndAccountsOfARunningCluster(t *testing.T) {
@@ -77,4 +78,10 @@ func TestInitFundsKeepersOfASeriesThatMeetsTheExamplePolicy(t *testing.T) {
 	for _, keeper := range document.DesignatedAccounts.Keepers {
 		require.Greater(t, document.Balances[keeper]/document.Series[0].Bond, document.Limits.MaxWindowMs/1000)
 	}
+}
+
+func TestSeriesListNamesALostHeight(t *testing.T) {
+	lost := &bcrv1.Series{Definition: &bcrv1.SeriesDefinition{Name: "book"}, LostHeight: new(uint64(40))}
+	require.Contains(t, formatLostHeights(&bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{{}, lost}}), "book has a gap from height 40")
+	require.Empty(t, formatLostHeights(&bcrv1.ListSeriesResponse{Series: []*bcrv1.Series{{}}}))
 }
