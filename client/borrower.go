@@ -135,7 +135,7 @@ func (a *Account) groupGaps(
 	var renewals []gapGroup
 	if last := len(gaps) - 1; history.DefersRenewal && last >= 0 &&
 		gaps[last].GetFromHeight() > scope.FromHeight && gaps[last].GetThroughHeight() == scope.ThroughHeight {
-		renewedClaim, err := a.findRenewedClaim(ctx, *history, gaps[last].GetFromHeight())
+		renewedClaim, err := a.findRenewedClaim(ctx, *history, registry, gaps[last].GetFromHeight())
 		if err != nil {
 			return nil, err
 		}

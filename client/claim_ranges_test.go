@@ -61,6 +61,14 @@ func (f borrowerFixture) waitForHead(t *testing.T, minHeight uint64) (height uin
 	return height
 }
 
+// pauseKeeper pauses the only keeper for the rest of the test, and returns a checkpoint's height above the series' tip.
+func (f borrowerFixture) pauseKeeper(t *testing.T) (headHeight uint64) {
+	keeper := f.ListDaemons()[slices.IndexFunc(f.ListDaemons(), func(daemon *devnet.Process) bool { return daemon.Name == "keeper-1" })]
+	require.NoError(t, keeper.Pause())
+	t.Cleanup(func() { require.NoError(t, keeper.Resume()) })
+	return f.waitForHead(t, f.waitForHead(t, f.waitForHead(t, 0)+1)+1)
+}
+
 // fragmentHistory gives wallet eventCount events at middleHeight, and claims that block and those two before and after it. It
 // returns the history from middleHeight-3 through middleHeight+3.
 func (f borrowerFixture) fragmentHistory(t *testing.T, wallet common.Address, eventCount int) (_ client.History, middleHeight uint64) {
@@ -111,10 +119,7 @@ func TestClaimHistoryLeavesTheNewestBlocksToASeriesWithinMaxLag(t *testing.T) {
 		listed, err := f.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
 		return err == nil && listed.GetSeries()[0].GetFinalHeight() >= observedHeight
 	}, 2*time.Minute, 20*time.Millisecond)
-	keeper := f.ListDaemons()[slices.IndexFunc(f.ListDaemons(), func(daemon *devnet.Process) bool { return daemon.Name == "keeper-1" })]
-	require.NoError(t, keeper.Pause())
-	t.Cleanup(func() { require.NoError(t, keeper.Resume()) })
-	headHeight := f.waitForHead(t, f.waitForHead(t, f.waitForHead(t, 0)+1)+1)
+	headHeight := f.pauseKeeper(t)
 
 	bounds := f.claimHistory(t, f.source, history)
 	require.Len(t, bounds, 2)
@@ -128,4 +133,42 @@ func TestClaimHistoryLeavesTheNewestBlocksToASeriesWithinMaxLag(t *testing.T) {
 		require.Len(t, bounds, 2)
 		require.GreaterOrEqual(t, bounds[1], headHeight)
 	}
+}
+
+func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 1)
+	var series *bcrv1.Series
+	require.Eventually(t, func() bool {
+		listed, err := f.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+		if err == nil {
+			series = listed.GetSeries()[0]
+		}
+		return series.GetTipHeight() > series.GetDefinition().GetFirstHeight()
+	}, 2*time.Minute, 20*time.Millisecond)
+	headHeight := f.pauseKeeper(t)
+	// Both claims stay open, and their checkpoints lie above the series' tip.
+	firstRun := client.History{Filter: f.filter, WindowMs: 3_600_000}
+	resumedRun := client.History{Filter: f.filter, ThroughHeight: &headHeight, DefersRenewal: true}
+
+	t.Run("while the claim before the series is open", func(t *testing.T) {
+		firstRun.Wallet, resumedRun.Wallet = common.Address{1}, common.Address{1}
+		firstRun.ThroughHeight = new(series.GetTipHeight() - 1)
+		f.claimHistory(t, f.source, firstRun)
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, resumedRun)
+		require.ErrorIs(t, err, client.ErrRenewalDeferred)
+		require.Empty(t, seals)
+	})
+
+	t.Run("but not the rest of a history that no series covers", func(t *testing.T) {
+		firstRun.Wallet, resumedRun.Wallet = common.Address{2}, common.Address{2}
+		firstRun.ThroughHeight, resumedRun.IgnoresSeries = new(uint64(2)), true
+		f.claimHistory(t, f.source, firstRun)
+		singleBlock := client.History{Wallet: firstRun.Wallet, Filter: f.filter, FirstHeight: 3, ThroughHeight: new(uint64(3))}
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, singleBlock)
+		require.NoError(t, err)
+		_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
+		require.NoError(t, err)
+		require.Equal(t, []uint64{4, headHeight}, f.claimHistory(t, f.source, resumedRun))
+	})
 }
