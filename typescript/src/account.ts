@@ -23,10 +23,12 @@ import {
   checkProvenEvents,
   describeOmission,
   findGaps,
+  getCoverageMinimums,
   isScopeUnclaimed,
   type PreparedClaim,
   prepareClaims,
   prepareWithFallbacks,
+  resolveCoverageMinimums,
   resolveTerms,
   type Source,
 } from "./plan.js";
@@ -99,7 +101,8 @@ export class Account {
     const account = this.signer.address;
     const state = await this.client.registry.getRegistry({});
     const terms = resolveTerms(request.wallet ?? account, request, requireField(state.limits, "limits"));
-    const { groups, provenPositions } = await findGaps(this.client, account, terms, state, request);
+    const coverageMinimums = resolveCoverageMinimums(request);
+    const { groups, provenPositions } = await findGaps(this.client, account, terms, state, coverageMinimums);
     // provenPositions lacks the events between gaps.
     const mayOmitEvents = provenPositions.length > 0 || groups.some((gaps) => gaps.length > 1);
     const claims = await prepareWithFallbacks(source, async (candidate) => {
@@ -110,13 +113,13 @@ export class Account {
       return prepared;
     });
     const { available } = await this.client.registry.getBalance({ account });
-    return { terms, claims, totalBond: sumBonds(claims), availableBalance: available };
+    return { terms, coverageMinimums, claims, totalBond: sumBonds(claims), availableBalance: available };
   }
 
   /** Returns plan without the claims that submitPlan would skip, or plan itself if there are none. */
   async refreshPlan(plan: ClaimPlan): Promise<ClaimPlan> {
     const state = await this.client.registry.getRegistry({});
-    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed(scope, plan.terms, state)));
+    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed(scope, plan, state)));
     const claims = plan.claims.filter((_, index) => isUnclaimed[index]);
     return claims.length === plan.claims.length ? plan : { ...plan, claims, totalBond: sumBonds(claims) };
   }
@@ -132,15 +135,19 @@ export class Account {
     const seals = resent ? [resent] : [];
     for (const claim of claims) {
       const state = await this.client.registry.getRegistry({}, options);
-      if (!(await this.#isStillNeeded(claim, terms, state, options))) continue;
-      const stored = { request: await this.#signClaim(claim, terms, state), maxAgeMs: getMaxAgeMs(terms.policy) };
+      if (!(await this.#isStillNeeded(claim, plan, state, options))) continue;
+      const stored = {
+        request: await this.#signClaim(claim, terms, state),
+        maxAgeMs: getMaxAgeMs(terms.policy),
+        coverageMinimums: getCoverageMinimums(plan),
+      };
       const key = this.#getStoreKey(terms.wallet, state);
       await this.store.set(key, encodeStoredClaim(stored));
       options.onStored?.();
       // A wallet's prompt can stay open for minutes.
       let isNeeded = false;
       try {
-        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, terms, state, options), {
+        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, plan, state, options), {
           onRetry: (error) => {
             options.signal?.throwIfAborted();
             options.onRetry?.(error);
@@ -207,26 +214,33 @@ export class Account {
 
   async #isStillNeeded(
     claim: PreparedClaim,
-    terms: ClaimTerms,
+    plan: ClaimPlan,
     state: GetRegistryResponse,
     options: RetryOptions,
   ): Promise<boolean> {
-    if (!(await this.#isUnclaimed(claim.scope, terms, state, options))) return false;
+    if (!(await this.#isUnclaimed(claim.scope, plan, state, options))) return false;
     await checkProvenEvents(this.client, state, claim, options);
     return true;
   }
 
-  #isUnclaimed(scope: Scope, { bond, windowMs, policy }: ClaimTerms, state: GetRegistryResponse, options?: RetryOptions) {
-    const query = { account: this.signer.address, scope, bond, windowMs, maxAgeMs: getMaxAgeMs(policy) };
+  #isUnclaimed(scope: Scope, plan: ClaimPlan, state: GetRegistryResponse, options?: RetryOptions) {
+    const { windowMs, policy } = plan.terms;
+    const coverageMinimums = getCoverageMinimums(plan);
+    const query = { account: this.signer.address, scope, coverageMinimums, windowMs, maxAgeMs: getMaxAgeMs(policy) };
     return isScopeUnclaimed(this.client, state, query, options);
   }
 
   /** A request replaces only the claims that precede its firstUnseenSequence, because the registry refuses it after a later one. */
-  #isRequestUnclaimed({ request, maxAgeMs }: StoredClaim, state: GetRegistryResponse, options: RetryOptions) {
+  #isRequestUnclaimed({ request, maxAgeMs, coverageMinimums }: StoredClaim, state: GetRegistryResponse, options: RetryOptions) {
     const { claim, firstUnseenSequence } = request;
-    const { scope, bond, windowMs } = requireField(claim, "claim");
+    const { scope, windowMs } = requireField(claim, "claim");
     const replacement = { account: this.signer.address, windowMs, maxAgeMs, firstUnseenSequence };
-    return isScopeUnclaimed(this.client, state, { ...replacement, scope: requireField(scope, "scope"), bond }, options);
+    return isScopeUnclaimed(
+      this.client,
+      state,
+      { ...replacement, scope: requireField(scope, "scope"), coverageMinimums },
+      options,
+    );
   }
 
   async #isSealed(claim: Claim, options: RetryOptions): Promise<boolean> {

@@ -16,7 +16,7 @@ export * from "./generated/bcr/v1/types_pb.js";
 export * from "./generated/bcr/v1/verdict_pb.js";
 export * from "./genesis.js";
 export type { Members } from "./members.js";
-export type { ClaimPlan, ClaimTerms, PreparedClaim, Source } from "./plan.js";
+export type { ClaimPlan, ClaimTerms, CoverageMinimums, PreparedClaim, Source } from "./plan.js";
 export {
   getBuiltinPolicy,
   getEventMark,

@@ -39,6 +39,9 @@ export interface ClaimTerms {
   windowMs: bigint;
 }
 
+/** The bond and window that existing claims and series need. They exclude the registry's minimums, which apply only to new claims. */
+export type CoverageMinimums = Pick<Policy, "minBond" | "minWindowMs">;
+
 /** A claim that is ready to sign. Sealing it discloses members.events, and a refutation costs the whole bond. */
 export interface PreparedClaim {
   scope: Scope;
@@ -54,6 +57,8 @@ export interface PreparedClaim {
 /** What to show a borrower before signing. */
 export interface ClaimPlan {
   terms: ClaimTerms;
+  /** The default is the bond and window of terms. */
+  coverageMinimums?: CoverageMinimums;
   /** Empty if the wallet needs no new claim. */
   claims: PreparedClaim[];
   totalBond: bigint;
@@ -84,16 +89,21 @@ export function resolveTerms(
   return { wallet, policy, bond: getMaximum(bond, policy.minBond, limits.minBond), windowMs };
 }
 
-/**
- * Returns the ranges on which account should post a new bond. Existing claims and series need the bond and window of requested
- * and of the policy, but not the registry's minimums, which may have risen since.
- */
+export function resolveCoverageMinimums({ policy, bond, windowMs }: Partial<ClaimTerms> & { policy: Policy }): CoverageMinimums {
+  return { minBond: getMaximum(bond ?? 0n, policy.minBond), minWindowMs: windowMs ?? policy.minWindowMs };
+}
+
+export function getCoverageMinimums({ terms, coverageMinimums }: ClaimPlan): CoverageMinimums {
+  return coverageMinimums ?? resolveCoverageMinimums(terms);
+}
+
+/** Returns the ranges on which account should post a new bond. */
 export async function findGaps(
   client: Client,
   account: string,
   terms: ClaimTerms,
   state: GetRegistryResponse,
-  requested: Partial<ClaimTerms>,
+  coverageMinimums: CoverageMinimums,
 ): Promise<Gaps> {
   if (!state.checkpoint)
     throw new RegistryError(Reason.HEADERS_MISSING, "the registry has no checkpoint yet", { retryable: true });
@@ -103,8 +113,7 @@ export async function findGaps(
   const policy = {
     ...terms.policy,
     firstHeight,
-    minBond: getMaximum(requested.bond ?? 0n, terms.policy.minBond),
-    minWindowMs: requested.windowMs ?? terms.policy.minWindowMs,
+    ...coverageMinimums,
     maxAgeMs: 0n,
     maxLagMs: 0n,
     maxLagOff: true,
@@ -175,15 +184,15 @@ async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms, hea
   return (await client.getVerdict(wallet, { ...policy, maxLagMs: 0n, maxLagOff: true })).kind === VerdictKind.CLEAN;
 }
 
-/** Reports whether any height of scope lacks a claim with bond and windowMs, and account has no timely open claim within scope. */
+/** Reports whether any height of scope lacks a claim with coverageMinimums, and account has no timely open claim within scope. */
 export async function isScopeUnclaimed(
   client: Client,
   state: GetRegistryResponse,
-  query: Replacement & { scope: Scope; bond: bigint },
+  query: Replacement & { scope: Scope; coverageMinimums: CoverageMinimums },
   options?: CallOptions,
 ): Promise<boolean> {
-  const { account, scope, bond, windowMs, maxAgeMs } = query;
-  const policy = { ...buildScopePolicy(state, scope), minBond: bond, minWindowMs: windowMs };
+  const { account, scope, coverageMinimums, maxAgeMs } = query;
+  const policy = { ...buildScopePolicy(state, scope), ...coverageMinimums };
   const [{ ranges }, openClaims] = await Promise.all([
     client.registry.getGaps({ wallet: scope.subject, account, policy, maxAgeMs }, options),
     listTimelyClaims(client, state, scope.subject, query, options),

@@ -32,6 +32,8 @@ const shownClaimCount = 5;
 const shownOtherClaimCount = 2;
 const maxHeightsPerRequest = 256;
 const defaultPolicyName = "never-liquidated";
+/** The value of the windowMs field that requires only the policy's minimum. */
+export const policyWindowValue = "policy";
 
 /** The content of config.json. */
 export interface Config {
@@ -119,7 +121,14 @@ export class Session {
     return [shortestMs, ...commonChoices.filter((windowMs) => shortestMs < windowMs && windowMs <= maxWindowMs)];
   }
 
-  get windowMs(): bigint {
+  /** Whether the policy accepts existing claims with a window that the registry does not allow for a new one. */
+  get hasPolicyWindowChoice(): boolean {
+    return this.policy.minWindowMs < this.windowChoices[0];
+  }
+
+  /** The selected window, or undefined if existing claims need only the policy's minimum. */
+  get windowMs(): bigint | undefined {
+    if (this.hasPolicyWindowChoice && this.fields.windowMs === policyWindowValue) return undefined;
     return this.windowChoices.find((windowMs) => String(windowMs) === this.fields.windowMs) ?? this.windowChoices[0];
   }
 
@@ -210,8 +219,7 @@ export class Session {
         wallet,
         policy: this.policy,
         bond: BigInt(bond),
-        // A window that the borrower has not chosen must not disqualify claims from before a rise of the registry's minimum.
-        windowMs: String(this.windowMs) === this.fields.windowMs ? this.windowMs : undefined,
+        windowMs: this.windowMs,
       });
       const [hasSeries, status, timestamps] = await Promise.all([
         this.#checkSeriesCoverage(this.policy),

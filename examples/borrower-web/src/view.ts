@@ -1,7 +1,7 @@
 import { type Account, ClaimStatus, hashFilter, type SealedClaim } from "@wuyan-lending/bcr";
 import { html, nothing } from "lit-html";
 import { guard } from "lit-html/directives/guard.js";
-import type { Review, Session, Status } from "./session";
+import { policyWindowValue, type Review, type Session, type Status } from "./session";
 import {
   describeEvent,
   formatAmount,
@@ -98,6 +98,7 @@ function renderForm(session: Session, account: Account) {
             <label>Challenge window
               <select name="windowMs">
                 ${session.windowChoices.map((choice) => renderOption(String(choice), formatDuration(choice), choice === windowMs))}
+                ${session.hasPolicyWindowChoice ? renderOption(policyWindowValue, "Policy's minimum", windowMs === undefined) : ""}
               </select>
             </label>
           </div>
