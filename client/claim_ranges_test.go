@@ -133,6 +133,13 @@ func TestClaimHistoryLeavesTheNewestBlocksToASeriesWithinMaxLag(t *testing.T) {
 		require.Len(t, bounds, 2)
 		require.GreaterOrEqual(t, bounds[1], headHeight)
 	}
+
+	// A proven event above the series' final height must not change the last height.
+	history.Wallet = common.Address{2}
+	f.fragmentHistory(t, history.Wallet, 1)
+	bounds = f.claimHistory(t, f.source, history)
+	require.Len(t, bounds, 2)
+	require.Less(t, bounds[1], observedHeight)
 }
 
 func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {

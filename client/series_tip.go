@@ -3,8 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"math"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -26,8 +29,10 @@ func (c *Client) FindThroughHeight(ctx context.Context, history History, registr
 	if err != nil || tipHeight == 0 || tipHeight < scope.FromHeight || tipHeight >= scope.ThroughHeight {
 		return scope.ThroughHeight, err
 	}
-	// Only the verdict's required height matters. From finalHeight on, the wallet's own claims and earlier events do not affect it.
-	response, err := c.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: hexfield.FormatAddress(history.Wallet), Policy: &bcrv1.Policy{
+	// Only the verdict's required height matters. A verdict with a proven event has none, and a random wallet has no event.
+	var randomWallet common.Address
+	_, _ = rand.Read(randomWallet[:]) // It never returns an error.
+	response, err := c.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: hexfield.FormatAddress(randomWallet), Policy: &bcrv1.Policy{
 		ChainId: registry.GetSource().GetChainId(), Filter: history.Filter.ToEncodedProto(), AllowNonstandard: true,
 		FirstHeight: finalHeight, MaxLagMs: history.MaxLagMs, MaxHeadAgeMs: math.MaxInt64,
 	}})

@@ -180,9 +180,7 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 	if history.ThroughHeight == nil { // Coverage through a fixed height has no maximum age.
 		history.MaxAgeMs = uint64(lenderPolicy.MaxAge.Milliseconds())
 	}
-	if lenderPolicy.MaxLag != policy.MaxLagOff { // A series without a keeper must not let the coverage exceed max_age.
-		history.MaxLagMs = uint64(min(lenderPolicy.MaxLag, lenderPolicy.MaxAge/2).Milliseconds())
-	}
+	history.MaxLagMs = getMaxSeriesLagMs(lenderPolicy.MaxLag, lenderPolicy.MaxAge)
 	overrideIfSet(command, "bond", &history.Bond, f.bond)
 	overrideIfSet(command, "bond", &history.MinBond, f.bond)
 	overrideIfSet(command, "window", &history.WindowMs, uint64(f.window.Milliseconds()))
@@ -191,6 +189,14 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 	overrideIfSet(command, "bond", &bond, history.Bond)
 	overrideIfSet(command, "window", &windowMs, history.WindowMs)
 	return history, cmp.Or(err, limits.Check(bond, windowMs))
+}
+
+// getMaxSeriesLagMs returns the History.MaxLagMs of a policy. A series without a keeper must not let the coverage exceed maxAge.
+func getMaxSeriesLagMs(maxLag, maxAge time.Duration) uint64 {
+	if maxLag == 0 || maxLag == policy.MaxLagOff {
+		maxLag = policy.DefaultMaxLag
+	}
+	return uint64(max(min(maxLag, cmp.Or(maxAge, policy.DefaultMaxAge)/2).Milliseconds(), 1))
 }
 
 func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, claimIDs []string) error {
