@@ -6,5 +6,6 @@
 - **Cause:** the timer of its wait for a source was reset only by an attempt that reached the source, so separate waits added up.
 - **Fix:** a wait for a later checkpoint starts a new timer if a source has the earlier one.
 - **Test:** `TestWaitsForDifferentCheckpointsAddUpOnlyIfTheSourceIsStuck`, which fails without the fix.
-- **Cost:** one request for a header in each such attempt.
+- **Cost:** one request for a block in each such attempt.
 - **Rejected:** a reset whenever no range is left, which would hide a stuck source.
+- **Failed attempt:** asking for a header, which a source has without attestations too (`spare-keeper-ready-with-stuck-source`).

@@ -145,16 +145,16 @@ func (w *worker) recordSourceLag(ctx context.Context, attempted task, err error)
 	}
 	w.awaitedSnapshot = attempted.state
 	// Another keeper may have claimed the ranges of lagHeight before any attempt could show that the source has reached it.
-	if height := attempted.state.checkpoint.Height; w.lagStartTime.IsZero() || height != w.lagHeight && w.hasSourceReached(ctx, w.lagHeight) {
+	if height := attempted.state.checkpoint.Height; w.lagStartTime.IsZero() || height < w.lagHeight || height > w.lagHeight && w.hasSourceReached(ctx, w.lagHeight) {
 		w.lagStartTime, w.lagHeight = time.Now(), height
 	}
 	return time.Since(w.lagStartTime) < sourceLagTimeout
 }
 
 func (k *keeper) hasSourceReached(ctx context.Context, checkpointHeight uint64) bool {
-	request := &bcrv1.GetHeadersRequest{FromHeight: checkpointHeight, ThroughHeight: checkpointHeight, CheckpointHeight: checkpointHeight}
-	_, _, err := client.CallSourcesWithTimeout(ctx, k.sources, 1, func(ctx context.Context, source client.Source) (*bcrv1.GetHeadersResponse, error) {
-		return source.GetHeaders(ctx, request)
+	request := &bcrv1.GetBlocksRequest{FromHeight: checkpointHeight, ThroughHeight: checkpointHeight} // A header needs no attestation.
+	_, _, err := client.CallSourcesWithTimeout(ctx, k.sources, 1, func(ctx context.Context, source client.Source) (*bcrv1.GetBlocksResponse, error) {
+		return source.GetBlocks(ctx, request)
 	})
 	return err == nil
 }

@@ -26,7 +26,7 @@ func TestGapIsClaimedAsFarAsItIsAttested(t *testing.T) {
 	require.Equal(t, []claim.Range{{From: claim.Bound{Height: 21}, End: claim.Bound{Height: 41}}}, listThrough(50))
 }
 
-// sourceAtHeight has no checkpoint above height.
+// sourceAtHeight has no attested block above height.
 type sourceAtHeight struct {
 	bcrv1connect.SourceServiceClient
 	height uint64
@@ -34,11 +34,11 @@ type sourceAtHeight struct {
 
 var errSourceBehind = apierror.New(apierror.RangeNotCovered, "the source is behind")
 
-func (s sourceAtHeight) GetHeaders(_ context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
-	if request.GetCheckpointHeight() > s.height {
+func (s sourceAtHeight) GetBlocks(_ context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
+	if request.GetThroughHeight() > s.height {
 		return nil, errSourceBehind
 	}
-	return new(bcrv1.GetHeadersResponse), nil
+	return new(bcrv1.GetBlocksResponse), nil
 }
 
 func TestWaitsForDifferentCheckpointsAddUpOnlyIfTheSourceIsStuck(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
-// headNameFormat names an empty file after the last segment that has a frame. Without it, a log that has lost that segment would look intact.
+// headNameFormat names an empty file after the last segment to which a Write has succeeded. Without it, a log that has lost that segment would look intact.
 const headNameFormat = ".head-%016d"
 
 func (w *Writer) getHeadPath(number uint64) string {

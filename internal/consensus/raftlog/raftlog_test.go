@@ -213,11 +213,15 @@ func TestLastSegmentThatReturnsHidesNoLaterRecord(t *testing.T) {
 	require.Equal(t, log.GetLast(), reopened.TakeSuffix().Last)
 }
 
-func TestCrashBeforeTheFirstFrameOfASegmentLeavesTheTailCertain(t *testing.T) {
+func TestCrashBeforeTheFirstNewRecordOfASegmentLeavesTheTailCertain(t *testing.T) {
 	disk := vfs.NewMem()
 	_, writer := writeRecords(t, disk, 30, 1000)
-	for range 2 {
-		require.NoError(t, writer.startSegment())
+	for runIndex := range 3 {
+		if runIndex == 1 {
+			require.NoError(t, writer.appendRecord(writer.unconfirmed))
+		} else {
+			require.NoError(t, writer.startSegment())
+		}
 		var log *Log
 		log, writer = openLog(t, disk)
 		require.False(t, log.TailUncertain)

@@ -62,6 +62,11 @@ func (w *Writer) Write(record *pb.Record) error {
 	if err := w.appendRecord(record); err != nil {
 		return w.abandonSegment(err)
 	}
+	if number := w.segments[len(w.segments)-1].number; !slices.Equal(w.headNumbers, []uint64{number}) {
+		if err := w.recordHead(number); err != nil {
+			return w.abandonSegment(err)
+		}
+	}
 	return w.releaseSegments(record.GetBase().GetIndex(), record.GetComplete())
 }
 
@@ -109,9 +114,7 @@ func (w *Writer) appendRecord(record *pb.Record) (err error) {
 	if err := writeDurably(w.file, w.buffer); err != nil {
 		return err
 	}
-	if w.frameBytes += len(w.buffer); w.frameBytes == len(w.buffer) {
-		return w.recordHead(current.number)
-	}
+	w.frameBytes += len(w.buffer)
 	return nil
 }
 
