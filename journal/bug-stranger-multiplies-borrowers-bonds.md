@@ -10,4 +10,6 @@
 - **Tests:** `TestClaimHistoryMergesGaps` and test/web/claim-ranges.test.js.
 - **Cost:** one history read for a merged claim, and another call of the source for a claim that ends early. Not measured. A faulty source can still end a
   claim between two ranges, which locks at most the bonds of separate claims.
-- **Failed attempts:** none. Always claiming the whole span was not built: 10,000 events between two empty ranges would multiply the bond.
+- **Failed attempts:** the first fix (5206a4e) took the 16th range of `GetGaps`, which spans all later ones, for the newest blocks. While a series was behind,
+  a TypeScript plan left it out if its events raised the bond, and the history stayed incomplete. That range is now always claimed.
+  Always claiming the whole span was not built: 10,000 events between two empty ranges would multiply the bond.

@@ -1,9 +1,10 @@
 // A plan bonds only the ranges that need it, with as few claims as lower its total bond.
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync } from "node:fs";
+import { appendFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Account, Client, createSource, getBuiltinPolicy, Reason } from "@wuyan-lending/bcr";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { startCluster, writeLiquidations } from "./cluster.js";
@@ -13,6 +14,10 @@ after(() => rmSync(temporaryDirectory, { recursive: true }));
 const busyWallet = `0x${"7".repeat(40)}`;
 const eventsPath = join(temporaryDirectory, "events.jsonl");
 writeLiquidations(eventsPath, busyWallet, Array(500).fill({ height: 3 }));
+const fragmentedWallet = `0x${"8".repeat(40)}`;
+const fragmentedEventsPath = join(temporaryDirectory, "fragmented.jsonl");
+writeLiquidations(fragmentedEventsPath, fragmentedWallet, Array(500).fill({ height: 40 }));
+appendFileSync(eventsPath, readFileSync(fragmentedEventsPath));
 
 const cluster = await startCluster("--replicas=3", "--extra-events", eventsPath);
 const client = new Client(cluster);
@@ -50,6 +55,36 @@ test("without a series, that claim reaches the head", async () => {
   const plan = await account.planClaims(source, { policy: getBuiltinPolicy("borrows", 1n), bond: 2n, windowMs: 1000n });
   assert.deepEqual(listFromHeights(plan), [0n]);
   assert.ok(plan.claims[0].scope.throughHeight >= checkpoint.height);
+});
+
+test("a plan covers the ranges that GetGaps has merged into its last one, while the series is behind", async (context) => {
+  const account = createFundedAccount();
+  const wallet = fragmentedWallet;
+  for (const name of ["keeper-1", "keeper-2"]) {
+    cluster.pauseProcess(name);
+    context.after(() => cluster.resumeProcess(name));
+  }
+  const heights = Array.from({ length: 18 }, (_, index) => 2 * index + 1);
+  for (const height of heights)
+    cluster.runCommand(
+      "claim",
+      "submit",
+      "--wallet",
+      wallet,
+      "--bond=1000",
+      `--first-height=${height}`,
+      `--through-height=${height}`,
+    );
+  claimSingleBlocks(wallet, heights);
+  const isSeriesBehind = ({ series, checkpoint }) => (series[0].tipHeight ?? 0n) < checkpoint.height;
+  while (!isSeriesBehind(await client.registry.listSeries({}))) await sleep(100);
+  // With this max_age, no block of the chain is overdue. The events at height 40 raise the bond of a claim that includes them.
+  const { claims } = await account.planClaims(source, { wallet, policy: { ...policy, maxAgeMs: 10n ** 13n } });
+  const isPlanned = (height) => claims.some(({ scope }) => scope.fromHeight <= height && height <= scope.throughHeight);
+  assert.deepEqual(
+    [0n, 28n, 30n, 34n, 40n].filter((height) => !isPlanned(height)),
+    [],
+  );
 });
 
 test("a claim spans events between gaps only if it lists them, and they raise its bond by less than it saves", async () => {

@@ -24,6 +24,8 @@ import { getMaxAgeMs, listTimelyClaims, type Replacement } from "./timely-claims
 
 /** A claim locks the registry's min_bond for each so many bytes of its members and filter. */
 const bytesPerMinBond = 4096;
+/** The last of so many ranges from GetGaps may span further ones, and the covered heights between them. */
+const maxGapRangeCount = 16;
 const maxBond = 2n ** 64n - 1n;
 
 export type Source = ServiceClient<typeof SourceService> & {
@@ -130,7 +132,9 @@ export async function findGaps(
   ]);
   // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
   const isRecent = (range: Range) =>
-    range.throughHeight === headHeight && !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
+    range.throughHeight === headHeight &&
+    gaps.ranges.length < maxGapRangeCount &&
+    !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
   const isBonded = (range: Range) => openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter));
   const unbonded = gaps.ranges.filter((range) => !isBonded(range));
   const overdue = unbonded.filter((range) => !isRecent(range));
