@@ -20,3 +20,5 @@
 - **Failed attempt:** after such a vouch, the new leader reused the lost entries' term, so the damaged replica took its own for the leader's, and diverged
   (`vouch-for-intact-replicas-diverges-damaged-one`). A vouch now raises the term to the highest that a peer has reported, and a later term ends the wait for that index
   (`TestDamagedLogFollowsReplicasThatGaveUpItsEntries`).
+- **Failed attempt:** a holder that was down during the vouch had reported no term (`vouch-without-damaged-replica-diverges-it`), so a vouch also adds a random gap of over a million terms. A replica that
+  has committed a given-up entry retried without a message (`replica-with-given-up-entries-never-rejoins`), and now asks for an empty directory (`TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp`).

@@ -53,7 +53,7 @@ func (c *Core) Vouch(subject bcrv1.VouchSubject) error {
 		return apierror.New(apierror.FailedPrecondition, "the state of replica %d is damaged, so it needs a snapshot", c.config.ID)
 	}
 	c.config.Logger.Warn("the operator vouched for the disk; skipping recovery")
-	c.log.RaiseTerm(c.startup.recovery.GetMaxTerm(), c.config.ID) // No later entry may get the id of one that is given up.
+	c.log.RaiseTerm(c.startup.recovery.ChooseUnusedTerm(), c.config.ID)
 	c.startup.recovery, c.log.TailUncertain = nil, false
 	return nil
 }

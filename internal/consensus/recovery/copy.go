@@ -18,6 +18,8 @@ const (
 	maxFetchTimeout = 64 * time.Second
 	// maxFetchBatchCount bounds a reply. The count starts at 1 and follows the speed of the link.
 	maxFetchBatchCount = 8
+	// divergenceRetryInterval is the time before the next source is tried, since either log may be the one that was given up.
+	divergenceRetryInterval = time.Second
 )
 
 // copyState is the progress of copying one replica's log.
@@ -64,6 +66,13 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 		p.copy.batchCount = max(p.copy.batchCount/2, 1)
 	} else if elapsed < fetchTimeout/4 && reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
 		p.copy.batchCount = min(p.copy.batchCount*2, maxFetchBatchCount)
+	}
+	if p.divergence = ""; reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_MISMATCH && reply.GetCommitIndex() >= request.GetAfter().GetIndex() {
+		p.abandonSource(from)
+		p.nextProbeAt = p.host.Now() + divergenceRetryInterval
+		p.divergence = fmt.Sprintf("replica %d has committed another entry at index %d, as after a vouch that gave up entries; "+
+			"if the other replicas work, stop this one, move its data directory away and start it again", from, request.GetAfter().GetIndex())
+		return
 	}
 	switch reply.GetStatus() {
 	case pb.FetchStatus_FETCH_STATUS_PARTIAL, pb.FetchStatus_FETCH_STATUS_COMPLETE:

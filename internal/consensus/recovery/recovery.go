@@ -122,6 +122,8 @@ type Procedure struct {
 	fetchTimeout  time.Duration
 	// suffix is nil unless the log has lost an older record, and has not been refilled.
 	suffix *raftlog.Suffix
+	// divergence is empty unless the last source has committed another entry at the own commit index.
+	divergence string
 	// isGenesisConfirmed is set by ConfirmGenesisFile.
 	isGenesisConfirmed bool
 	// isLogEpochConfirmed is set by ConfirmLogEpoch.
@@ -171,14 +173,18 @@ func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 // HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
 func (p *Procedure) HasSkippedFence() bool { return p.leaderTerm != 0 }
 
-// GetMaxTerm returns the highest term that another replica has reported in the present attempt, or 0.
-func (p *Procedure) GetMaxTerm() uint64 { return p.probed.getMaxTerm() }
+// ChooseUnusedTerm replaces the fence after a vouch, so that no later entry gets the id of one that the vouch gives up. An absent
+// replica may have a higher term than any known one, even from an earlier vouch, so the gap is large and varies.
+func (p *Procedure) ChooseUnusedTerm() uint64 {
+	const minGap = 1 << 20
+	return max(p.log.Term, p.probed.getMaxTerm()) + minGap + p.host.CreateID()%minGap
+}
 
 // GetRefusal returns why the procedure can never finish with this disk, or nil.
 func (p *Procedure) GetRefusal() error { return p.refusal }
 
 // Describe says what the procedure is doing or waiting for.
-func (p *Procedure) Describe() string { return p.description }
+func (p *Procedure) Describe() string { return cmp.Or(p.divergence, p.description) }
 
 // ListPeers returns the ids of the other replicas that the procedure has learned of.
 func (p *Procedure) ListPeers() []uint64 { return p.peers }

@@ -223,3 +223,21 @@ func TestDamagedLogFollowsReplicasThatGaveUpItsEntries(t *testing.T) {
 	require.Less(t, c.requireWrite(damaged), index)
 	require.Greater(t, damaged.getStatus().AppliedTerm, acknowledged.GetLast().Term)
 }
+
+func TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp(t *testing.T) {
+	c, holders, oldDisk, _ := writeThroughThreeOfFive(t, 1)
+	c.startWithVouch(holders) // The others miss this term.
+	c.requireWrite(holders[0])
+	c.runFor(time.Second)
+	for _, stopped := range holders {
+		stopped.cutPower()
+	}
+	c.ignoresInvariants, holders[0].disk = true, oldDisk
+	c.startWithVouch(slices.DeleteFunc(slices.Clone(c.hosts), func(other *host) bool { return slices.Contains(holders[1:], other) }))
+	c.runFor(3 * time.Second)
+	holders[2].startProcess()
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, holders[2].getStatus().Refusal, "move its data directory away")
+	holders[2].restartWithDisk(newDisk())
+	c.waitUntilReady(holders[2])
+}
