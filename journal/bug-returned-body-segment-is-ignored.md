@@ -26,3 +26,6 @@
 - **Cost:** while a body is lost, each replica reads all segments once after each start, keeps 8 bytes for each record, and gets two requests for each attempt.
   A bad sector in any segment then delays `remove` until its file is moved away. A request of an earlier release for an absent body also advances the search.
 - **Failed attempts:** the search of the tails.
+  The first recheck of a lost body required disk space before it asked the peers, so one lost body blocked `remove` on nearly full disks
+  (`lost-body-blocks-removal-of-full-disks`, from an independent tester, which was a model). It now needs space only if a peer returns the body.
+  `TestLostBodyFailsTheVerificationOfANearlyFullReplicaOnlyIfAPeerHasIt` fails without that.

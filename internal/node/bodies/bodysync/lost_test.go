@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -43,4 +44,20 @@ func TestPossibleCopyOfALostBodyFailsAVerificationButNotAStart(t *testing.T) {
 			return errors.Is(err, errNoReachableCopy)
 		}, 30*time.Second, time.Millisecond, "reason %v", reason)
 	}
+}
+
+func TestLostBodyFailsTheVerificationOfANearlyFullReplicaOnlyIfAPeerHasIt(t *testing.T) {
+	cluster, _ := newLostBodyCluster(t)
+	nearlyFull := cluster.replicas[1]
+	nearlyFull.config.CheckDiskSpace = refuseDiskSpace
+	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 1), 1)
+	waitForVerification := func(expectedErr error) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			_, err := nearlyFull.handleComplete(context.Background(), 2, request)
+			assert.ErrorIs(t, err, expectedErr)
+		}, 30*time.Second, time.Millisecond)
+	}
+	waitForVerification(nil)
+	require.NoError(t, cluster.replicas[3].fs.Rename("/away", firstSegmentPath))
+	waitForVerification(errNoSpace)
 }
