@@ -61,6 +61,19 @@ func (c *Core) GetStatus() Status {
 	}
 }
 
+// CheckLog returns an error if the replica cannot store the log, or runs Raft without a leader. Raft does not run
+// during recovery or the copy of a snapshot, which need no leader.
+func (s Status) CheckLog() error {
+	switch {
+	case apierror.ReasonOf(s.Refusal) == apierror.StorageFailure:
+		return s.Refusal
+	case s.LeaderID == raft.None && s.Role != bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING:
+		return apierror.New(apierror.NoQuorum, "no leader reaches replica %d", s.ID)
+	default:
+		return nil
+	}
+}
+
 func (c *Core) getRole() bcrv1.ReplicaRole {
 	member, isMember := c.state.membership.FindMember(c.config.ID)
 	switch {

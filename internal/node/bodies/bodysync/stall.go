@@ -14,14 +14,25 @@ import (
 const (
 	// defaultStallTimeout covers the restart of a replica, and a new one that is started shortly after bcr cluster add.
 	defaultStallTimeout = 45 * time.Second
-	// blockedReason is that of the response to methodComplete if isCopyBlocked.
+	// blockedReason is that of the response to methodComplete if isCopyBlocked, or if the log is blocked.
 	blockedReason = apierror.StorageFailure
 )
 
 // isCopyBlocked reports whether repeating the copy that failed with err cannot finish it, until a replica or a disk recovers.
 func isCopyBlocked(err error) bool {
-	return errors.Is(err, errNoSpace) || errors.Is(err, errNoMajority) ||
+	return errors.Is(err, errNoSpace) || errors.Is(err, errWriteFailed) || errors.Is(err, errNoMajority) ||
 		errors.Is(err, errNoReachableCopy) && !errors.Is(err, bodystore.ErrSearchIncomplete)
+}
+
+// createLagError returns the response to methodComplete while appliedIndex is below commitIndex. It has blockedReason only
+// if CheckLog fails and appliedIndex has not changed since the previous response, so a slow replica does not count as stalled.
+func (s *Syncer) createLagError(appliedIndex, commitIndex uint64) error {
+	if s.reportedAppliedIndex.Swap(appliedIndex) == appliedIndex && s.config.CheckLog != nil {
+		if err := s.config.CheckLog(); err != nil {
+			return apierror.New(blockedReason, "applied index %d stays below %d: %v", appliedIndex, commitIndex, err)
+		}
+	}
+	return apierror.New(apierror.Recovering, "applied index %d is below %d", appliedIndex, commitIndex)
 }
 
 // replicaProgress is what a stallDetector knows about one replica.

@@ -2,10 +2,14 @@ package bodysync
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -49,4 +53,33 @@ func TestStallDetectorEndsOnlyAWaitThatCannotSucceed(t *testing.T) {
 	require.NoError(t, detector.checkProgress(getTime(100), onlyResponsive(2)), "a complete and a responsive replica")
 	require.NoError(t, detector.checkProgress(getTime(159), onlyResponsive(0)))
 	require.ErrorContains(t, detector.checkProgress(getTime(160), onlyResponsive(0)), "replica 2 is unreachable; replica 3 is unreachable")
+}
+
+func TestFailedBodyWriteCountsAsBlocked(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim(2, 3)
+	cluster.replicas[1].isDiskFull.Store(true)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := cluster.replicas[1].handleComplete(context.Background(), 2, make([]byte, 8))
+		assert.ErrorIs(t, err, errorfs.ErrInjected)
+		assert.Equal(t, blockedReason, apierror.ReasonOf(err))
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestLaggingReplicaCountsAsBlockedOnlyIfItsLogIsBlocked(t *testing.T) {
+	cluster := newCluster(t)
+	var logErr error
+	cluster.replicas[1].config.CheckLog = func() error { return logErr }
+	requestCompletion := func() error {
+		_, err := cluster.replicas[1].handleComplete(t.Context(), 2, binary.BigEndian.AppendUint64(nil, 100))
+		return err
+	}
+	for range 2 {
+		require.Equal(t, apierror.Recovering, apierror.ReasonOf(requestCompletion()), "a long copy")
+	}
+	logErr = errors.New("no leader")
+	require.Equal(t, blockedReason, apierror.ReasonOf(requestCompletion()))
+	cluster.sealClaim()
+	require.Equal(t, apierror.Recovering, apierror.ReasonOf(requestCompletion()), "the applied index has advanced")
+	require.ErrorContains(t, requestCompletion(), "applied index 1 stays below 100: no leader")
 }
