@@ -6,7 +6,7 @@
   The claim was gone, although the damaged log still had its record. A damaged last record in place of the old disk had the same effect.
 - **Cause:** the [entries after the lost record](bug-three-flipped-log-bits-stop-cluster.md) were used only if too few witnesses replied. Otherwise the
   replica recovered like an empty one, and the old disk was one of its witnesses.
-- **Fix:** a damaged log that was newer than every witness's is refilled first. Its probe replies name the commit index that it needs, so that the others count no uncertain
+- **Fix:** a damaged log is refilled first. Its probe replies name the commit index that it needs, so that the others count no uncertain
   tail while that refill is possible. If it is not, or if the log has lost its end, the replica allows for one old disk. It then needs a reply from every voter, or one more witness, or enough
   witnesses that have finished their own recovery.
 - **Tests:** `TestDamagedOlderRecordBesideAnOldDiskLosesNoEntry`, `TestLogThatCannotBeRefilledWaitsForEveryVoterIfItWasTheNewest`,
@@ -22,3 +22,5 @@
   (`TestDamagedLogFollowsReplicasThatGaveUpItsEntries`).
 - **Failed attempt:** a holder that was down during the vouch had reported no term (`vouch-without-damaged-replica-diverges-it`), so a vouch also adds a random gap of over a million terms. A replica that
   has committed a given-up entry retried without a message (`replica-with-given-up-entries-never-rejoins`), and now asks for an empty directory (`TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp`).
+- **Failed attempt:** a damaged log with enough witnesses skipped the refill, and never returned to it if one was lost during the fence, while the others waited for it
+  (`two-damaged-logs-deadlock-in-fence`). It is now refilled whenever that is possible (`TestDamagedLogsAreRefilledIfAWitnessIsTornDuringTheirFence`).

@@ -4,7 +4,7 @@
 - **Reproduction:** `three-flipped-log-bits-stop-cluster`.
 - **Symptom:** after a restart of all five, no replica became ready, although two logs were intact and the others had every later record. Only a restore helped.
 - **Cause:** a log with a lost record counted as an empty disk, and recovery needs three witnesses.
-- **Fix:** the entries after the lost record are kept. If too few witnesses reply, the replica copies committed entries from any intact log until they
+- **Fix:** the entries after the lost record are kept. The replica copies committed entries from any intact log until they
   reach its own, appends those, and is a witness again. A distinct gap in the record numbers lets a later start find the kept entries too.
 - **Test:** `TestLogsWithDamagedOlderRecordsAreRefilledFromAnIntactOne`, in which only the damaged logs have the last acknowledged entry. It fails without the fix.
 - **Cost:** none in normal operation.

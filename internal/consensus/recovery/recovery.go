@@ -18,9 +18,8 @@
 // A log whose last record was unreadable may have lost an acknowledged entry, so it counts in steps 1 and 3 only if every
 // voter has replied. The floor then covers each entry of which a copy is left.
 //
-// A log that has lost an older record is no witness either. If too few others are, or none is as up to date as it was, it copies
-// the committed entries of any intact log until they reach its own later ones, which makes it whole again. Until then it does not count
-// as a voter that has replied.
+// A log that has lost an older record is no witness either. It copies the committed entries of any intact log until they reach its
+// own later ones, which makes it whole again. While that is possible, it does not count as a voter that has replied.
 //
 // A replica whose log may have lost entries that no witness has must also allow for an old disk among them. Unless every voter has replied,
 // it needs one more witness, or enough that have finished their own recovery.
@@ -278,6 +277,10 @@ func (p *Procedure) sendProbes() {
 }
 
 func (p *Procedure) advancePhase() {
+	if (p.phase == phaseAwaitingFence || p.phase == phaseFencing) && (p.canRefill(p.probed.selectComplete()) || p.canRefill(p.fenced.selectComplete())) {
+		p.startAttempt() // Other replicas may wait for the refill.
+		return
+	}
 	switch p.phase {
 	case phaseProbing:
 		p.evaluateProbes()
@@ -305,7 +308,7 @@ func (p *Procedure) evaluateProbes() {
 		return
 	}
 	witnesses := p.probed.selectComplete()
-	if newest := witnesses.findNewest(own); !p.checkCoverage(p.probed, newest) || p.isSuffixNewer(newest) && p.canRefill(witnesses) {
+	if !p.checkCoverage(p.probed, witnesses.findNewest(own)) || p.canRefill(witnesses) {
 		p.refillLog()
 		return
 	}

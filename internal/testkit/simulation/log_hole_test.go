@@ -241,3 +241,20 @@ func TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp(t *testing.T) {
 	holders[2].restartWithDisk(newDisk())
 	c.waitUntilReady(holders[2])
 }
+
+func TestDamagedLogsAreRefilledIfAWitnessIsTornDuringTheirFence(t *testing.T) {
+	c, holders, _, index := writeThroughThreeOfFive(t, 0)
+	damaged, torn := holders[:2], holders[2]
+	for _, target := range damaged {
+		target.damageOlderRecord()
+	}
+	c.intercept = func(sent envelope) bool { return sent.message.GetProbe().GetFenceTerm() != 0 }
+	c.startHostsExcept(nil)
+	c.runFor(2 * time.Second)
+	torn.cutPower()
+	torn.appendTornRecord()
+	torn.startProcess()
+	c.intercept = nil
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(torn), index)
+}
