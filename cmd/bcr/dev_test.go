@@ -44,7 +44,7 @@ func startDev(t *testing.T, directory string, arguments ...string) (dev *exec.Cm
 		exitErr := dev.Wait()
 		message, err := os.ReadFile(errorPath)
 		require.NoError(t, err)
-		require.True(t, strings.Contains(string(message), "address already in use") && time.Now().Before(deadline), "bcr dev exited with %v: %s", exitErr, message)
+		require.True(t, strings.Contains(string(message), "another cluster uses the ports") && time.Now().Before(deadline), "bcr dev exited with %v: %s", exitErr, message)
 	}
 }
 

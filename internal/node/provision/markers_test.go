@@ -29,6 +29,7 @@ func TestMarkersReachNewReplicaDirectoriesButNoRestoredRegistry(t *testing.T) {
 		states, err := markers.LoadTokenStates(original.OperatorTokenHash)
 		require.NoError(t, err)
 		require.Equal(t, expectsRetiredToken, states[original.OperatorTokenHash] == provision.TokenRetired)
+		require.NotEqual(t, provision.TokenReplaced, states[original.OperatorTokenHash])
 	}
 	require.NoError(t, provision.AddReplica(layout, genesis.Replica{ID: 3, PeerAddress: "three.test:7501", ClientURL: "https://three.test:7401"}))
 	requireMarkers(1, nil, false)
