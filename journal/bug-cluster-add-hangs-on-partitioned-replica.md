@@ -28,9 +28,10 @@
 - **Reproductions:** `add-hangs-if-leader-cannot-reach-member`, `add-hangs-on-failing-disk-of-member`.
 - **Symptom:** `add` was silent after 100 s if only the leader could not reach the new member, or if that member's writes failed.
 - **Cause:** neither a failed write of a body nor an applied index that stayed too low counted as a stall.
-- **Fix:** a failed write counts. So does an unchanged applied index, but only while the replica reports a storage failure or runs Raft without a leader.
+- **Fix:** a failed write counts. So does an unchanged applied index, but only while the replica reports a storage failure, has no space for a snapshot, or runs Raft without a leader.
   Heartbeats have their own connection, and Raft does not run during recovery or a snapshot, so a slow copy does not count.
-- **Tests:** `TestFailedBodyWriteCountsAsBlocked` and `TestLaggingReplicaCountsAsBlockedOnlyIfItsLogIsBlocked` fail without the fix.
+- **Tests:** `TestFailedBodyWriteCountsAsBlocked`, `TestLaggingReplicaCountsAsBlockedOnlyIfItsLogIsBlocked` and
+  `TestCheckLogFailsWithoutSpaceForASnapshotButNotDuringItsCopy` fail without the fix.
   `TestCheckLogFailsOnlyWithoutALeaderOrAWritableDisk` covers the condition.
 - **Cost:** `add` must be repeated after such a fault lasts 45 s.
 - **Failed attempts:** the second fix, which counted only unresponsive replicas, missing disk space and unreachable bodies.

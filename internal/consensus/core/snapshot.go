@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
@@ -42,6 +43,14 @@ func (i *installation) describeProgress() (suffix string) {
 		suffix += "; the last snapshot failed: " + i.err.Error()
 	}
 	return suffix
+}
+
+// getSpaceError returns the failure of the last attempt if the disk was too small, and no snapshot is in transit.
+func (i *installation) getSpaceError() error {
+	if i.snapshot != nil || apierror.ReasonOf(i.err) != apierror.StorageFailure {
+		return nil
+	}
+	return i.err
 }
 
 // ReadCommitted returns a batch of the committed entries after afterIndex, for a snapshot that this replica serves.

@@ -41,6 +41,8 @@ type Status struct {
 	CopyingLog bool
 	// Refusal is the *apierror.Error that a request would get, or nil if the replica is ready.
 	Refusal error
+	// snapshotSpaceErr is set while the disk is too small for a snapshot. Refusal then includes its text.
+	snapshotSpaceErr error
 }
 
 // GetStatus returns the present status.
@@ -58,10 +60,12 @@ func (c *Core) GetStatus() Status {
 		Recovered:    c.startup.isRecovered,
 		CopyingLog:   c.node == nil || c.election.isBehindLeader,
 		Refusal:      c.getRefusal(),
+
+		snapshotSpaceErr: c.installation.getSpaceError(),
 	}
 }
 
-// CheckLog returns an error if the replica cannot store the log, or runs Raft without a leader. Raft does not run
+// CheckLog returns an error if the replica cannot store the log or a snapshot, or runs Raft without a leader. Raft does not run
 // during recovery or the copy of a snapshot, which need no leader.
 func (s Status) CheckLog() error {
 	switch {
@@ -70,7 +74,7 @@ func (s Status) CheckLog() error {
 	case s.LeaderID == raft.None && s.Role != bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING:
 		return apierror.New(apierror.NoQuorum, "no leader reaches replica %d", s.ID)
 	default:
-		return nil
+		return s.snapshotSpaceErr
 	}
 }
 

@@ -127,3 +127,20 @@ func TestSnapshotSucceedsAfterDiskWasBrieflyFull(t *testing.T) {
 	cluster.disk.availableBytes.Store(400 << 20)
 	cluster.requireReplicated(1, 3)
 }
+
+func TestCheckLogFailsWithoutSpaceForASnapshotButNotDuringItsCopy(t *testing.T) {
+	cluster := startClusterWithLostDisk(t)
+	cluster.disk.availableBytes.Store(40 << 20)
+	cluster.startReplica(3)
+	receiver := cluster.replicas[3]
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.ErrorContains(t, receiver.GetStatus().CheckLog(), "enlarge the disk")
+	}, testTimeout, time.Millisecond)
+
+	copyCtx, resumeCopy := context.WithCancel(t.Context())
+	defer resumeCopy()
+	cluster.afterLinkQuantum.Store(new(func() { <-copyCtx.Done() }))
+	cluster.disk.availableBytes.Store(316 << 20)
+	require.Eventually(t, func() bool { return receiver.GetStatus().CheckLog() == nil }, testTimeout, time.Millisecond)
+	require.False(t, receiver.GetStatus().Recovered)
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
 
@@ -86,7 +87,7 @@ func (r *Receiver) recordExhaustion(availableBytes uint64) {
 func (r *Receiver) checkSpace(stateBytes, availableBytes uint64) error {
 	requiredBytes := max(GetRequiredBytes(stateBytes), r.insufficientBytes+r.insufficientBytes/2)
 	if availableBytes < requiredBytes {
-		return fmt.Errorf("a snapshot of %d MiB needs %d MiB of free disk space, and %d MiB are free; enlarge the disk",
+		return apierror.New(apierror.StorageFailure, "a snapshot of %d MiB needs %d MiB of free disk space, and %d MiB are free; enlarge the disk",
 			stateBytes>>20, (requiredBytes+1<<20-1)>>20, availableBytes>>20)
 	}
 	return nil
