@@ -155,6 +155,16 @@ func TestWaitForTransitionNamesTheUnreachableVoters(t *testing.T) {
 	require.ErrorContains(t, cluster.replicas[1].WaitForTransition(ctx, withoutCaller), "replicas [2 3] are unreachable")
 }
 
+func TestWaitForTransitionEndsIfTheReachableVotersHaveNoLeader(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.replicas[2].stop()
+	cluster.replicas[3].stop()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	unapplied := replica.Membership{Index: 1 << 40, Members: []replica.Member{{ID: 1}}}
+	require.ErrorContains(t, cluster.replicas[1].WaitForTransition(ctx, unapplied), "replicas [1] have had no leader")
+}
+
 func TestMemberIsAddedAndLeaderIsRemoved(t *testing.T) {
 	cluster := startCluster(t, 3, 4)
 	cluster.startReplica(4)
