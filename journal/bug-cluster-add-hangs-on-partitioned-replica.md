@@ -35,3 +35,25 @@
   `TestCheckLogFailsOnlyWithoutALeaderOrAWritableDisk` covers the condition.
 - **Cost:** `add` must be repeated after such a fault lasts 45 s.
 - **Failed attempts:** the second fix, which counted only unresponsive replicas, missing disk space and unreachable bodies.
+
+## A slow copy that counted as a stall
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `add-ends-during-slow-copy`.
+- **Symptom:** over 400 kbit/s with a queue of 2 s, `add` failed in 3 of 9 runs while bodies arrived.
+- **Cause:** the copy delays the heartbeats and makes the connections time out. The stall detector took that for an unreachable replica or majority.
+- **Fix:** a replica counts as reachable while any lane is connected. A missing majority counts only if no body was stored since the previous response.
+- **Test:** `TestDisconnectedReplicaCountsAsBlockedOnlyIfItStoresNoBody` fails without the second rule. Only the reproduction covers the first. It passed 8 of 8 runs.
+- **Cost:** a silent partition is noticed up to 2 s later.
+- **Failed attempts:** the second fix, which required timely heartbeats on the body lane.
+
+## A replica that has removed itself
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `self-removal-hangs-without-leader`.
+- **Symptom:** `remove` was silent after 100 s if the other voters then lost their quorum, but stayed reachable from the removed replica.
+- **Cause:** the wait for the leader's confirmation timed out only if a voter was unreachable.
+- **Fix:** it also ends once every voter has answered for 45 s that it has no leader.
+- **Test:** `TestWaitForTransitionEndsIfTheReachableVotersHaveNoLeader`, which fails without the fix.
+- **Cost:** the command must be repeated after such an outage.
+- **Failed attempts:** the second fix, which covered only unreachable voters.

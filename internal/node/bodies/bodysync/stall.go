@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
 const (
@@ -33,6 +34,16 @@ func (s *Syncer) createLagError(appliedIndex, commitIndex uint64) error {
 		}
 	}
 	return apierror.New(apierror.Recovering, "applied index %d is below %d", appliedIndex, commitIndex)
+}
+
+// isConnected accepts any lane, and overdue heartbeats, because a copy that saturates a link delays them and drops connections.
+func (s *Syncer) isConnected(replicaID uint64) bool {
+	for lane := range lanes.Count {
+		if s.config.Transport.IsConnected(replicaID, lane) {
+			return true
+		}
+	}
+	return replicaID == s.config.Transport.ID()
 }
 
 // replicaProgress is what a stallDetector knows about one replica.

@@ -83,3 +83,20 @@ func TestLaggingReplicaCountsAsBlockedOnlyIfItsLogIsBlocked(t *testing.T) {
 	require.Equal(t, apierror.Recovering, apierror.ReasonOf(requestCompletion()), "the applied index has advanced")
 	require.ErrorContains(t, requestCompletion(), "applied index 1 stays below 100: no leader")
 }
+
+func TestDisconnectedReplicaCountsAsBlockedOnlyIfItStoresNoBody(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(2, 3)
+	cluster.waitForCopyResult(nil)
+	cluster.sealClaim(2, 3)
+	for _, peerID := range []uint64{2, 3} {
+		require.NoError(t, cluster.replicas[peerID].config.Transport.Close())
+		require.Eventually(t, func() bool { return !receiver.isConnected(peerID) }, 30*time.Second, time.Millisecond)
+	}
+	for _, isBlocked := range []bool{false, true} {
+		_, err := receiver.handleComplete(t.Context(), 2, make([]byte, 8))
+		require.ErrorIs(t, err, errNoMajority)
+		require.Equal(t, isBlocked, apierror.ReasonOf(err) == blockedReason)
+	}
+}
