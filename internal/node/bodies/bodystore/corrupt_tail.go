@@ -185,20 +185,29 @@ func (s *Store) searchSegment(version segmentVersion, previous segmentContent) (
 		content.candidates, content.last = slices.Clone(previous.candidates), previous.last
 		start = previous.version.size - recordHeaderBytes + 1
 	}
-	buffer := make([]byte, version.size-start)
-	content.readErr = readAvailablePages(file, buffer, start)
-	reader := bytes.NewReader(buffer)
+	// Each chunk is read with the start of the next, so that it has every header that begins in it.
+	buffer, failedPageCount := make([]byte, searchChunkBytes+recordHeaderBytes-1), 0
+	for chunkStart := start; chunkStart < version.size; chunkStart += searchChunkBytes {
+		chunk := buffer[:min(int64(len(buffer)), version.size-chunkStart)]
+		content.readErr = cmp.Or(content.readErr, readAvailablePages(file, chunk, chunkStart, &failedPageCount))
+		content.addCandidates(chunk, chunkStart)
+	}
+	slices.SortFunc(content.candidates, compareFingerprints)
+	return content, version.size - start
+}
+
+// addCandidates adds each header that lies within chunk, which begins at the offset start.
+func (c *segmentContent) addCandidates(chunk []byte, start int64) {
+	reader := bytes.NewReader(chunk)
 	for offset := int64(0); offset+recordHeaderBytes <= reader.Size(); offset++ {
-		if buffer[offset+versionOffset] != formatVersion {
+		if chunk[offset+versionOffset] != formatVersion {
 			continue
 		}
 		if header, err := readRecordHeader(reader, offset); err == nil {
-			content.last = candidate{computeFingerprint(header.claimID), uint32(start + offset)}
-			content.candidates = append(content.candidates, content.last)
+			c.last = candidate{computeFingerprint(header.claimID), uint32(start + offset)}
+			c.candidates = append(c.candidates, c.last)
 		}
 	}
-	slices.SortFunc(content.candidates, compareFingerprints)
-	return content, reader.Size()
 }
 
 // isPrefixOf reports whether file is the mutable segment that c describes, with more records. The last header of c
@@ -211,27 +220,23 @@ func (c segmentContent) isPrefixOf(file io.ReaderAt, version segmentVersion) boo
 	return err == nil && computeFingerprint(header.claimID) == c.last.fingerprint
 }
 
-// readAvailablePages fills buffer from the offset start, except for the unreadable pages. It returns the first read error.
-func readAvailablePages(file io.ReaderAt, buffer []byte, start int64) (firstErr error) {
-	end, failedPageCount := start+int64(len(buffer)), 0
-	readRange := func(offset, length int64) error {
-		from, to := max(offset, start), min(offset+length, end)
-		if from >= to {
+// readAvailablePages fills buffer from the offset start, with zeros for the unreadable pages, which it adds to failedPageCount.
+// It returns the first read error.
+func readAvailablePages(file io.ReaderAt, buffer []byte, start int64, failedPageCount *int) error {
+	end := start + int64(len(buffer))
+	readRange := func(from, to int64) error {
+		part := buffer[from-start : to-start]
+		count, err := file.ReadAt(part, from)
+		if clear(part[max(count, 0):]); errors.Is(err, io.EOF) {
 			return nil
 		}
-		if _, err := file.ReadAt(buffer[from-start:to-start], from); !errors.Is(err, io.EOF) {
-			return err
-		}
-		return nil
+		return err
 	}
-	for chunk := start - start%searchChunkBytes; chunk < end; chunk += searchChunkBytes {
-		err := readRange(chunk, searchChunkBytes)
-		firstErr = cmp.Or(firstErr, err)
-		for page := chunk; err != nil && page < chunk+searchChunkBytes && failedPageCount < maxFailedPageCount; page += pageBytes {
-			if readRange(page, pageBytes) != nil {
-				failedPageCount++
-			}
+	err := readRange(start, end)
+	for page := start - start%pageBytes; err != nil && page < end && *failedPageCount < maxFailedPageCount; page += pageBytes {
+		if readRange(max(page, start), min(page+pageBytes, end)) != nil {
+			*failedPageCount++
 		}
 	}
-	return firstErr
+	return err
 }

@@ -169,3 +169,16 @@ func TestEveryReadErrorOfAReplayIsRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchFindsAHeaderAtAnyPositionOfAChunkBoundary(t *testing.T) {
+	for _, overlap := range []int{0, 1, recordHeaderBytes - 1, recordHeaderBytes} {
+		disk := vfs.NewMem()
+		store := openStore(t, disk)
+		store.putRange(0, 1, 1)
+		file, err := disk.Create(store.getSegmentPath(0), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(appendRecord(make([]byte, searchChunkBytes-overlap), makeClaimID(7), makeBody(7), 1))
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.NoError(t, store.findBody(7), "%d bytes of the header are in the first chunk", overlap)
+	}
+}
