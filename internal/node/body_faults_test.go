@@ -86,7 +86,10 @@ func TestBackupLeavesAHungDiskButNotASlowOne(t *testing.T) {
 		require.NoError(t, errors.Join(err, downloadBackup(c.urls, replacement), replacement.Commit()))
 		compressed, err := os.ReadFile(path)
 		require.NoError(t, err)
-		stream, err := zstd.DecodeTo(nil, compressed)
+		decoder, err := zstd.NewReader(nil) // The finalizer of zstd.DecodeTo would close a channel from outside the bubble.
+		require.NoError(t, err)
+		defer decoder.Close()
+		stream, err := decoder.DecodeAll(compressed, nil)
 		require.NoError(t, err)
 		require.Equal(t, 1, bytes.Count(stream, []byte("bcrbackup")))
 	})
