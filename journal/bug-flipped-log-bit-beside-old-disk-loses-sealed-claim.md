@@ -20,7 +20,9 @@
 - **Failed attempt:** after such a vouch, the new leader reused the lost entries' term, so the damaged replica took its own for the leader's, and diverged
   (`vouch-for-intact-replicas-diverges-damaged-one`). A vouch now raises the term to the highest that a peer has reported, and a later term ends the wait for that index
   (`TestDamagedLogFollowsReplicasThatGaveUpItsEntries`).
-- **Failed attempt:** a holder that was down during the vouch had reported no term (`vouch-without-damaged-replica-diverges-it`), so a vouch also adds a random gap of over a million terms. A replica that
-  has committed a given-up entry retried without a message (`replica-with-given-up-entries-never-rejoins`), and now asks for an empty directory (`TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp`).
+- **Failed attempt:** a holder that was down during the vouch had reported no term (`vouch-without-damaged-replica-diverges-it`), so a vouch raises the term to the Unix time in milliseconds.
+  A random gap came first, but did not order two vouches (`given-up-log-with-higher-term-replaces-new-writes`). A replica that
+  has committed a given-up entry retried without a message (`replica-with-given-up-entries-never-rejoins`), or fenced for ever (`diverged-replica-fences-cluster-forever`).
+  It now stops, offers no copy, and asks for an empty directory (`TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp`).
 - **Failed attempt:** a damaged log with enough witnesses skipped the refill, and never returned to it if one was lost during the fence, while the others waited for it
   (`two-damaged-logs-deadlock-in-fence`). It is now refilled whenever that is possible (`TestDamagedLogsAreRefilledIfAWitnessIsTornDuringTheirFence`).

@@ -72,6 +72,9 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	}
 	if c.startup.recovery != nil {
 		reply.RefillIndex, reply.Unverified = c.startup.recovery.GetRefillIndex(), !c.startup.hasRunRaft
+		if c.startup.recovery.GetRefusal() != nil { // Like an old disk it is a witness, but no replica may copy from it.
+			reply.CommitIndex, reply.StateUnusable = 0, true
+		}
 		reply.SuffixCommitIndex = c.startup.recovery.GetSuffixCommitIndex()
 	}
 	memberships := c.listLiveMemberships()

@@ -35,7 +35,7 @@ type startup struct {
 
 // Vouch takes the operator's word on subject. Without one, the disk holds everything that the replica ever wrote, and recovery
 // ends. Any other subject only answers the question on which recovery waits, so a late or repeated call skips no step.
-func (c *Core) Vouch(subject bcrv1.VouchSubject) error {
+func (c *Core) Vouch(subject bcrv1.VouchSubject, wallTime time.Time) error {
 	switch {
 	case c.startup.recovery == nil:
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not waiting in recovery", c.config.ID)
@@ -53,7 +53,7 @@ func (c *Core) Vouch(subject bcrv1.VouchSubject) error {
 		return apierror.New(apierror.FailedPrecondition, "the state of replica %d is damaged, so it needs a snapshot", c.config.ID)
 	}
 	c.config.Logger.Warn("the operator vouched for the disk; skipping recovery")
-	c.log.RaiseTerm(c.startup.recovery.ChooseUnusedTerm(), c.config.ID)
+	c.log.RaiseTerm(c.startup.recovery.ChooseUnusedTerm(wallTime), c.config.ID)
 	c.startup.recovery, c.log.TailUncertain = nil, false
 	return nil
 }

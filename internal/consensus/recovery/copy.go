@@ -18,8 +18,6 @@ const (
 	maxFetchTimeout = 64 * time.Second
 	// maxFetchBatchCount bounds a reply. The count starts at 1 and follows the speed of the link.
 	maxFetchBatchCount = 8
-	// divergenceRetryInterval is the time before the next source is tried, since either log may be the one that was given up.
-	divergenceRetryInterval = time.Second
 )
 
 // copyState is the progress of copying one replica's log.
@@ -39,7 +37,9 @@ func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, batchBytes uint64) *pb.FetchR
 	case after.Index < log.GetBase().Index:
 		reply.Status = pb.FetchStatus_FETCH_STATUS_COMPACTED
 	case !log.Contains(after):
-		reply.Status = pb.FetchStatus_FETCH_STATUS_MISMATCH
+		if reply.Status = pb.FetchStatus_FETCH_STATUS_MISMATCH; log.Complete {
+			reply.LastTerm = log.GetLast().Term
+		}
 	default:
 		reply.Status = pb.FetchStatus_FETCH_STATUS_COMPLETE
 		entries := log.GetEntries(after.Index, max(after.Index, log.CommitIndex), min(fetch.GetBatchCount(), maxFetchBatchCount)*batchBytes)
@@ -67,13 +67,6 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 	} else if elapsed < fetchTimeout/4 && reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
 		p.copy.batchCount = min(p.copy.batchCount*2, maxFetchBatchCount)
 	}
-	if p.divergence = ""; reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_MISMATCH && reply.GetCommitIndex() >= request.GetAfter().GetIndex() {
-		p.abandonSource(from)
-		p.nextProbeAt = p.host.Now() + divergenceRetryInterval
-		p.divergence = fmt.Sprintf("replica %d has committed another entry at index %d, as after a vouch that gave up entries; "+
-			"if the other replicas work, stop this one, move its data directory away and start it again", from, request.GetAfter().GetIndex())
-		return
-	}
 	switch reply.GetStatus() {
 	case pb.FetchStatus_FETCH_STATUS_PARTIAL, pb.FetchStatus_FETCH_STATUS_COMPLETE:
 		p.appendFetched(raftlog.EntryIDFromProto(request.GetAfter()), reply)
@@ -84,8 +77,20 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 			p.abandonSource(from)
 		}
 	default:
-		p.startAttempt()
+		p.handleMismatch(from, reply)
 	}
+}
+
+// handleMismatch processes the reply of a source that lacks the last committed entry. Either the source has lost its log since it
+// was chosen, or one of the two logs precedes a vouch that gave up entries.
+func (p *Procedure) handleMismatch(from uint64, reply *pb.FetchReply) {
+	if reply.GetLastTerm() <= p.log.GetLast().Term {
+		p.abandonSource(from)
+		return
+	}
+	p.refusal = fmt.Errorf("it has committed index %d, which the newer log of replica %d lacks, as after a vouch that gave up entries; "+
+		"stop it, move its data directory away and start it again", p.log.CommitIndex, from)
+	p.phase, p.description = phaseRefused, p.refusal.Error()
 }
 
 func (p *Procedure) startCopy(copyPhase phase, source uint64) {

@@ -112,7 +112,7 @@ type Procedure struct {
 	peers []uint64
 	// epoch is the highest that a replica has reported. Replies with a lower one are no witnesses.
 	epoch uint64
-	// refusal is permanent, and is set if the disk belongs to a lower epoch.
+	// refusal is permanent, and is set if the disk belongs to a lower epoch, or has committed an entry that a vouch gave up.
 	refusal error
 	// latest holds the last reply of each replica, to any attempt and of any epoch.
 	latest replies
@@ -121,8 +121,6 @@ type Procedure struct {
 	fetchTimeout  time.Duration
 	// suffix is nil unless the log has lost an older record, and has not been refilled.
 	suffix *raftlog.Suffix
-	// divergence is empty unless the last source has committed another entry at the own commit index.
-	divergence string
 	// isGenesisConfirmed is set by ConfirmGenesisFile.
 	isGenesisConfirmed bool
 	// isLogEpochConfirmed is set by ConfirmLogEpoch.
@@ -172,18 +170,18 @@ func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 // HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
 func (p *Procedure) HasSkippedFence() bool { return p.leaderTerm != 0 }
 
-// ChooseUnusedTerm replaces the fence after a vouch, so that no later entry gets the id of one that the vouch gives up. An absent
-// replica may have a higher term than any known one, even from an earlier vouch, so the gap is large and varies.
-func (p *Procedure) ChooseUnusedTerm() uint64 {
-	const minGap = 1 << 20
-	return max(p.log.Term, p.probed.getMaxTerm()) + minGap + p.host.CreateID()%minGap
+// ChooseUnusedTerm replaces the fence after a vouch, so that later entries are newer than any that the vouch gives up. An absent
+// replica may have a higher term than any known one, even from an earlier vouch, and only the wall clock orders those.
+func (p *Procedure) ChooseUnusedTerm(wallTime time.Time) uint64 {
+	const minGap = 1000
+	return max(max(p.log.Term, p.probed.getMaxTerm())+minGap, uint64(max(wallTime.UnixMilli(), 0)))
 }
 
 // GetRefusal returns why the procedure can never finish with this disk, or nil.
 func (p *Procedure) GetRefusal() error { return p.refusal }
 
 // Describe says what the procedure is doing or waiting for.
-func (p *Procedure) Describe() string { return cmp.Or(p.divergence, p.description) }
+func (p *Procedure) Describe() string { return p.description }
 
 // ListPeers returns the ids of the other replicas that the procedure has learned of.
 func (p *Procedure) ListPeers() []uint64 { return p.peers }

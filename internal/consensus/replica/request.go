@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
@@ -63,7 +64,7 @@ func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex statemachi
 
 // Vouch gives the recovery of this replica the operator's word on subject. See core.Core.Vouch.
 func (r *Replica) Vouch(ctx context.Context, subject bcrv1.VouchSubject) error {
-	_, err := r.callCore(ctx, func(done func(any, error)) { done(nil, r.core.Vouch(subject)) })
+	_, err := r.callCore(ctx, func(done func(any, error)) { done(nil, r.core.Vouch(subject, time.Now())) })
 	return err
 }
 

@@ -1252,11 +1252,13 @@ func (x *Fetch) GetBatchCount() uint64 {
 }
 
 type FetchReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Status        FetchStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=bcr.internal.replication.v1.FetchStatus" json:"status,omitempty"`
-	CommitIndex   uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	Entries       []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Nonce       uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Status      FetchStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=bcr.internal.replication.v1.FetchStatus" json:"status,omitempty"`
+	CommitIndex uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Entries     []*Entry               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// With FETCH_STATUS_MISMATCH, the term of the last entry of a complete log.
+	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1319,13 @@ func (x *FetchReply) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *FetchReply) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
 }
 
 // RetainLog postpones compaction while the sender installs a snapshot, or leads a follower that has just fallen behind.
@@ -1845,13 +1854,14 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\x05after\x12/\n" +
 	"\x13include_uncommitted\x18\x03 \x01(\bR\x12includeUncommitted\x12\x1f\n" +
 	"\vbatch_count\x18\x04 \x01(\x04R\n" +
-	"batchCount\"\xc5\x01\n" +
+	"batchCount\"\xe2\x01\n" +
 	"\n" +
 	"FetchReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12@\n" +
 	"\x06status\x18\x02 \x01(\x0e2(.bcr.internal.replication.v1.FetchStatusR\x06status\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12<\n" +
-	"\aentries\x18\x04 \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\",\n" +
+	"\aentries\x18\x04 \x03(\v2\".bcr.internal.replication.v1.EntryR\aentries\x12\x1b\n" +
+	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\",\n" +
 	"\tRetainLog\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\"0\n" +

@@ -225,21 +225,27 @@ func TestDamagedLogFollowsReplicasThatGaveUpItsEntries(t *testing.T) {
 }
 
 func TestHolderThatMissedAVouchKeepsNoEntryThatItGaveUp(t *testing.T) {
-	c, holders, oldDisk, _ := writeThroughThreeOfFive(t, 1)
-	c.startWithVouch(holders) // The others miss this term.
-	c.requireWrite(holders[0])
-	c.runFor(time.Second)
-	for _, stopped := range holders {
-		stopped.cutPower()
+	for _, lostCount := range []int{1, 100} { // The last holder's commit index stays above the cluster's.
+		c, holders, oldDisk, _ := writeThroughThreeOfFive(t, lostCount)
+		c.startWithVouch(holders) // The others miss this term.
+		for range lostCount {
+			c.requireWrite(holders[0])
+		}
+		c.runFor(time.Second)
+		for _, stopped := range holders {
+			stopped.cutPower()
+		}
+		c.ignoresInvariants, holders[0].disk = true, oldDisk
+		vouched := slices.DeleteFunc(slices.Clone(c.hosts), func(other *host) bool { return slices.Contains(holders[1:], other) })
+		c.startWithVouch(vouched)
+		index := c.requireWrite(holders[0])
+		holders[2].startProcess()
+		c.runFor(3 * time.Second)
+		require.ErrorContains(t, holders[2].getStatus().Refusal, "move its data directory away")
+		holders[1].restartWithDisk(newDisk())
+		c.waitUntilReady(holders[1])
+		require.Greater(t, c.requireWrite(holders[1]), index)
 	}
-	c.ignoresInvariants, holders[0].disk = true, oldDisk
-	c.startWithVouch(slices.DeleteFunc(slices.Clone(c.hosts), func(other *host) bool { return slices.Contains(holders[1:], other) }))
-	c.runFor(3 * time.Second)
-	holders[2].startProcess()
-	c.runFor(5 * time.Second)
-	require.ErrorContains(t, holders[2].getStatus().Refusal, "move its data directory away")
-	holders[2].restartWithDisk(newDisk())
-	c.waitUntilReady(holders[2])
 }
 
 func TestDamagedLogsAreRefilledIfAWitnessIsTornDuringTheirFence(t *testing.T) {

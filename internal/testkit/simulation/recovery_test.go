@@ -30,7 +30,8 @@ func (c *cluster) vouchForHost(target *host) error {
 }
 
 func (c *cluster) vouchForSubject(target *host, subject bcrv1.VouchSubject) error {
-	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch(subject)) }))
+	wallTime := time.Unix(1<<30, 0).Add(c.now)
+	return c.waitForAnswer(c.startRequest(target, func(replica *core.Core, answer func(any, error)) { answer(nil, replica.Vouch(subject, wallTime)) }))
 }
 
 func (c *cluster) addVoter(proposer *host) *host { return c.addHostAsVoter(proposer, c.addHost()) }
