@@ -167,6 +167,19 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.Empty(t, seals)
 	})
 
+	t.Run("and after a final claim that follows it", func(t *testing.T) {
+		firstRun.Wallet, resumedRun.Wallet = common.Address{3}, common.Address{3}
+		lastBlock := client.History{Wallet: firstRun.Wallet, Filter: f.filter, FirstHeight: series.GetTipHeight(), ThroughHeight: new(headHeight - 1), IgnoresSeries: true}
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, lastBlock)
+		require.NoError(t, err)
+		_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
+		require.NoError(t, err)
+		firstRun.ThroughHeight = new(series.GetDefinition().GetFirstHeight() - 1)
+		f.claimHistory(t, f.source, firstRun)
+		_, err = f.account.ClaimHistory(t.Context(), f.source, resumedRun)
+		require.ErrorIs(t, err, client.ErrRenewalDeferred)
+	})
+
 	t.Run("but not the rest of a history that no series covers", func(t *testing.T) {
 		firstRun.Wallet, resumedRun.Wallet = common.Address{2}, common.Address{2}
 		firstRun.ThroughHeight, resumedRun.IgnoresSeries = new(uint64(2)), true

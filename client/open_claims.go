@@ -37,8 +37,8 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) ([]*b
 }
 
 // findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before
-// fromHeight or was sealed before that height was attested. Any earlier one qualifies if only a series covers the height before
-// fromHeight. It returns nil if there is none.
+// fromHeight or was sealed before that height was attested. Any earlier one qualifies if only a series covers some height between
+// it and fromHeight. It returns nil if there is none.
 func (a *Account) findRenewedClaim(ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, fromHeight uint64) (*bcrv1.Claim, error) {
 	open, err := a.listOpenClaims(ctx, history, len(history.Filter.Terms()))
 	if err != nil {
@@ -53,8 +53,8 @@ func (a *Account) findRenewedClaim(ctx context.Context, history History, registr
 	for _, sealed := range slices.Backward(open) {
 		if sealed.GetClaim().GetScope().GetThroughHeight() < fromHeight {
 			history.IgnoresSeries = true
-			previousBlock := claim.Scope{Filter: history.Filter, FromHeight: fromHeight - 1, ThroughHeight: fromHeight - 1}
-			gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &previousBlock, a.Address()))
+			between := claim.Scope{Filter: history.Filter, FromHeight: sealed.GetClaim().GetScope().GetThroughHeight() + 1, ThroughHeight: fromHeight - 1}
+			gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &between, a.Address()))
 			if err != nil || len(gaps.GetRanges()) == 0 {
 				return nil, err
 			}

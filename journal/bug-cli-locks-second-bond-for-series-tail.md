@@ -17,3 +17,6 @@
   The second (5206a4e) ended a run at the series' tip, below the checkpoint of its claims. A run that resumed after `max_lag` took the blocks after the tip
   for unfinished history, and locked 30 bonds for 20 wallets. It read the required head from the wallet's own verdict, which has none after a recent event;
   a random wallet's is read now. And it limited the lag to half of `max_age` only if the policy set `max_lag` to a duration.
+
+The deferral first examined only the block before the gap, so a stranger's final claim on it cost a second bond (`stranger-claim-at-series-tip-locks-second-bond`). It now examines every block since the
+open claim, and `TestClaimHistoryDefersTheBlocksAfterASeries` has that case.
