@@ -1,7 +1,8 @@
 # What the bug fixes cost
 
-The fixes from v0.4.0 (bd576dd) to cbf7100 cut the median rate of `end-to-end` from 6,965 to 1,672 claims a second, or by 76%. The replicas' CPU time for a claim
-rose 9 times. The rate of `capacity` did not change measurably. Nothing was done to win the speed back, and later commits were not measured.
+The fixes from v0.4.0 (bd576dd) to 33722f6 cut the median rate of `end-to-end` from 7,306 to 2,312 claims a second, or by 68%. The replicas' CPU time for a claim
+rose 6.5 times. The cause is the [client's read of `GetHistory`](bug-client-repeats-history-reads.md) before it signs a claim. The rate of `capacity` did not change measurably.
+Later commits were not measured.
 
 ## Method
 
@@ -15,43 +16,50 @@ bin/bcr-harness run workloads/capacity.json --rate 24000 --source-dir bin/chain 
 bin/bcr-harness run workloads/end-to-end.json --source-dir bin/chain --json
 ```
 
-The tables list the runs in order. No completed run had a violation or a false final claim. `capacity --rate 12000` was left out for lack of time.
+The tables list the runs in order. No run that gave figures had a violation or a false final claim. `capacity --rate 12000` was left out for lack of time.
+The machine waited 30 CPU-seconds for its host in the first pair of workloads of 33722f6, and 2 to 7 in the others.
 
 ## `end-to-end`
 
-| Figure | v0.4.0 | cbf7100 |
+| Figure | v0.4.0 | 33722f6, runs 1 and 2 |
 |---|---|---|
-| Claims a second | 7,111; 6,965; 6,956 | 1,672; 1,591; 1,680 |
-| Replicas' CPU time for a claim, µs | 1,248; 1,270; 1,271 | 11,536; 11,828; 11,357 |
-| Source's CPU time for a claim, µs | 1,352; 1,366; 1,368 | 1,614; 1,674; 1,614 |
-| Replicas' busy cores | 9.3; 9.3; 9.3 | 20.1; 19.6; 20.1 |
-| Seal p50, ms | 41; 42; 42 | 186; 191; 188 |
-| Seal p99, ms | 213; 228; 233 | 2,058; 2,120; 1,972 |
-| Slowest seal, ms | 1,021; 874; 924 | 10,960; 11,589; 10,702 |
-| Verdict p99, ms | 71; 69; 73 | 160; 170; 161 |
-| Slowest refutation, ms | 309; 375; 284 | 383; 325; 310 |
-| Finalization delay p99, ms | 1,268; 1,260; 1,217 | 1,505; 1,742; 1,519 |
-| Slowest from a checkpoint to `EVENTS_FOUND`, ms | 183; 226; 303 | 381; 502; 431 |
-| Term changes, with one leader kill | 1; 1; 1 | 1; 3; 1 |
+| Claims a second | 6,978; 7,306; 7,409 | 2,243; 2,380 |
+| Replicas' CPU time for a claim, µs | 1,274; 1,208; 1,184 | 7,948; 7,758 |
+| Source's CPU time for a claim, µs | 1,383; 1,322; 1,315 | 1,564; 1,492 |
+| Replicas' busy cores | 9.4; 9.3; 9.2 | 18.6; 19.2 |
+| Seal p50, ms | 42; 41; 40 | 133; 124 |
+| Seal p99, ms | 217; 199; 212 | 1,331; 1,337 |
+| Slowest seal, ms | 1,176; 876; 964 | 7,549; 7,175 |
+| Verdict p99, ms | 72; 67; 64 | 156; 162 |
+| Slowest refutation, ms | 234; 287; 296 | 332; 397 |
+| Finalization delay p99, ms | 1,206; 1,295; 1,257 | 1,451; 1,423 |
+| Slowest from a checkpoint to `EVENTS_FOUND`, ms | 148; 201; 173 | 453; 606 |
+| Share of `CLEAN`, % | 100; 100; 100 | 99.91; 100 |
+| Term changes, with one leader kill | 1; 1; 1 | 1; 1 |
 
-Every offered claim was sealed, and the share of `CLEAN` was 100%. The extra CPU time is in the replicas. Later profiles traced it to the [client's reads of `GetHistory`](bug-client-repeats-history-reads.md), of which one in two was redundant.
+Every offered claim was sealed. The third run of 33722f6 gave no figures: the machine's allotted time left it a timeout of 65 s, and a run takes about 90 s.
 Unlike `capacity`, this workload has keepers, default verdicts, lenders' reads, proofs from the source and closed-loop borrowers, and pins no process.
 
 ## `capacity --rate 24000`
 
-| Figure | v0.4.0, runs 2 and 3 | cbf7100 |
+| Figure | v0.4.0, runs 1 and 3 | 33722f6 |
 |---|---|---|
-| Claims a second | 15,796; 15,252 | 16,067; 15,781; 14,655 |
-| Sent a second | 16,580; 16,111 | 16,471; 16,580; 15,973 |
-| Never sealed, of 1,440,000 | 1,323; 4,005 | 1,813; 2,520; 4,662 |
-| Replicas' CPU time for a claim, µs | 897; 889 | 903; 889; 905 |
-| Seal p99, s | 26.9; 29.5 | 27.5; 26.8; 30.1 |
-| Slowest seal, s | 32.6; 33.5 | 32.0; 32.8; 32.5 |
-| Verdict p99, ms | 1,174; 3,067 | 2,079; 1,257; 2,425 |
-| Slowest refutation, ms | 668; 780 | 956; 765; 894 |
-| Finalization delay p99, ms | 1,503; 1,505 | 1,474; 1,472; 1,451 |
-| Term changes, with one leader kill | 2; 2 | 1; 1; 1 |
-| Whole run, s | 184; 209 | 152; 165; 193 |
+| Claims a second | 14,508; 16,578 | 14,974; 16,314; 15,829 |
+| Sent a second | 16,193; 17,002 | 16,197; 16,898; 16,617 |
+| Never sealed, of 1,440,000 | 5,069; 752 | 6,590; 1,928; 748 |
+| Replicas' CPU time for a claim, µs | 902; 854 | 885; 861; 899 |
+| Seal p99, s | 29.0; 24.7 | 28.9; 24.9; 26.6 |
+| Slowest seal, s | 32.6; 31.6 | 32.4; 32.3; 31.7 |
+| Verdict p99, ms | 3,695; 950 | 2,005; 675; 1,313 |
+| Slowest refutation, ms | 778; 630 | 743; 678; 1,044 |
+| Finalization delay p99, ms | 1,291; 1,371 | 1,436; 1,380; 1,855 |
+| Term changes, with one leader kill | 1; 1 | 1; 1; 1 |
+| Whole run, s | 217; 207 | 195; 175; 184 |
 
-The first run of v0.4.0 reached the timeout after its load had ended, so it gave no figures and its history was not checked. In that pair of workloads the machine waited
-59 CPU-seconds for its host, and in the others 8 to 29. The slowest refutation may have become slower, but the ranges overlap.
+Two runs of v0.4.0 reached the timeout after their load had ended. The first still checked its history and gave figures. The second gave none, and logged a stalled disk.
+In the third run of 33722f6, 1,174 write attempts failed with `STORAGE_FAILURE`, which no other run reported. Its logs were not kept, so the cause is unknown.
+
+## An earlier measurement
+
+At cbf7100 the client read the history twice for each claim. By the same method, the median of `end-to-end` was 1,672 claims a second against v0.4.0's 6,965,
+with 11,536 µs of the replicas' CPU time for a claim against 1,270. `capacity` reached 14,655 to 16,067 against 15,252 to 15,796.
