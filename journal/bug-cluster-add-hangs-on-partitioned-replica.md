@@ -57,3 +57,13 @@
 - **Test:** `TestWaitForTransitionEndsIfTheReachableVotersHaveNoLeader`, which fails without the fix.
 - **Cost:** the command must be repeated after such an outage.
 - **Failed attempts:** the second fix, which covered only unreachable voters.
+
+## A new member with few peers or a faulty disk
+
+- **Found by:** an independent tester, which was a model.
+- **Reproductions:** `add-hangs-if-member-reaches-one-voter` and `add-ends-on-intermittent-write-errors`.
+- **Symptom:** `add` was silent if a firewall let the member reach only the leader. It failed on a disk with occasional errors, although most bodies were stored.
+- **Cause:** no recovering replica counted as stalled, and every failed write did.
+- **Fix:** a recovery that waits for replies counts, and no error does while bodies are being stored.
+- **Tests:** `TestCheckLogFailsWhileRecoveryWaitsForVoters` and `TestFailedBodyWriteCountsAsBlockedOnlyIfNoOtherSucceeded`. Both fail without the fix.
+- **Cost:** none known.

@@ -43,6 +43,8 @@ type Status struct {
 	Refusal error
 	// snapshotSpaceErr is set while the disk is too small for a snapshot. Refusal then includes its text.
 	snapshotSpaceErr error
+	// isWaitingForReplies reports that recovery lacks the replies of other replicas.
+	isWaitingForReplies bool
 }
 
 // GetStatus returns the present status.
@@ -61,15 +63,16 @@ func (c *Core) GetStatus() Status {
 		CopyingLog:   c.node == nil || c.election.isBehindLeader,
 		Refusal:      c.getRefusal(),
 
-		snapshotSpaceErr: c.installation.getSpaceError(),
+		snapshotSpaceErr:    c.installation.getSpaceError(),
+		isWaitingForReplies: c.startup.recovery != nil && c.startup.recovery.IsWaitingForReplies(),
 	}
 }
 
-// CheckLog returns an error if the replica cannot store the log or a snapshot, or runs Raft without a leader. Raft does not run
-// during recovery or the copy of a snapshot, which need no leader.
+// CheckLog returns an error if the replica cannot store the log or a snapshot, lacks replies for its recovery, or runs Raft without a leader.
+// Raft does not run during recovery or the copy of a snapshot, which need no leader.
 func (s Status) CheckLog() error {
 	switch {
-	case apierror.ReasonOf(s.Refusal) == apierror.StorageFailure:
+	case apierror.ReasonOf(s.Refusal) == apierror.StorageFailure, s.isWaitingForReplies:
 		return s.Refusal
 	case s.LeaderID == raft.None && s.Role != bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING:
 		return apierror.New(apierror.NoQuorum, "no leader reaches replica %d", s.ID)

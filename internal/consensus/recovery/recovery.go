@@ -167,6 +167,11 @@ func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 // IsDone reports whether Raft may start once the log is durable.
 func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 
+// IsWaitingForReplies reports whether the procedure needs other replicas' replies before it can copy anything.
+func (p *Procedure) IsWaitingForReplies() bool {
+	return p.phase == phaseProbing || p.phase == phaseAwaitingFence || p.phase == phaseFencing
+}
+
 // HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
 func (p *Procedure) HasSkippedFence() bool { return p.leaderTerm != 0 }
 

@@ -259,3 +259,11 @@ func TestReplicaThatMissedItsRemovalLearnsOfIt(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.ErrorContains(t, followers[0].getStatus().Refusal, "was removed")
 }
+
+func TestCheckLogFailsWhileRecoveryWaitsForVoters(t *testing.T) {
+	c := startCluster(t, 3)
+	c.hosts[1].cutPower()
+	c.hosts[0].restartWithDisk(newDisk())
+	c.runFor(time.Second)
+	require.ErrorContains(t, c.hosts[0].getStatus().CheckLog(), "needs replies from 2 other voters")
+}

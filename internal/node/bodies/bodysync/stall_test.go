@@ -100,3 +100,15 @@ func TestDisconnectedReplicaCountsAsBlockedOnlyIfItStoresNoBody(t *testing.T) {
 		require.Equal(t, isBlocked, apierror.ReasonOf(err) == blockedReason)
 	}
 }
+
+func TestFailedBodyWriteCountsAsBlockedOnlyIfNoOtherSucceeded(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(2, 3)
+	cluster.waitForCopyResult(nil)
+	receiver.isDiskFull.Store(true)
+	cluster.sealClaim(2, 3)
+	_, err := receiver.handleComplete(t.Context(), 2, make([]byte, 8))
+	require.Error(t, err)
+	require.NotEqual(t, blockedReason, apierror.ReasonOf(err))
+}
