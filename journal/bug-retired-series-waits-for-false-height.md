@@ -10,5 +10,5 @@
   `TestKeepersLinkFailsWhileAnAttestedGapOfARetiredSeriesStaysUnclaimed` and `TestNothingIsOverdueBecauseOfARevokedCheckpoint`. Each fails without the fix.
 - **Cost:** keepers bond the retired series until the chain reaches its end.
 - **Rejected:** only lowering the successor's first height at the unfreeze. A revoked claim can begin below the last good height, and the history series has other terms.
-- **Failed attempt:** that left a series without a predecessor waiting (`series-starts-at-false-height`). An unfreeze now also lowers a first height on the revoked chain, and health does not count a series
+- **Failed attempt:** that left a series without a predecessor waiting (`series-starts-at-false-height`, `series-waits-for-false-first-height`). An unfreeze now also lowers a first height on the revoked chain, and health does not count a series
   that starts above the next block (`TestUnfreezeLowersAFirstHeightOfTheRevokedChain`, `TestSeriesThatStartsAboveTheNextBlockCoversNoPolicy`).

@@ -9,3 +9,5 @@
 - **Cost:** none.
 - **Rejected:** failing the link, or refusing the claim, as the reproduction expects. Such a source is a documented setup for lenders who set a first height or use later
   protocols. Their claims are useful, and their alerts would fire for ever.
+- **Related, and unchanged:** a series of another policy that no keeper can bond fails the `keepers` link while default verdicts are `CLEAN` (`status-blocked-by-unfunded-secondary-series`).
+  docs/monitoring.md requires every series to keep up, because that policy's `CLEAN` is blocked.
