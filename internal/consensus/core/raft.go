@@ -72,12 +72,17 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 	isCurrent := message.GetTerm() >= c.election.term
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		if isCurrent {
-			c.installation.handleSnapshotNotice(from, message.GetSnapshot().GetMetadata())
+		base := message.GetSnapshot().GetMetadata()
+		if isCurrent && !c.stopIfDiverged(raftlog.EntryID{Term: base.GetTerm(), Index: base.GetIndex()}) {
+			c.installation.handleSnapshotNotice(from, base)
 		}
 		return
 	case raftpb.MsgApp:
-		if c.state.isApplyBacklogFull() {
+		if isCurrent && c.stopIfDiverged(raftlog.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}) || c.state.isApplyBacklogFull() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if !c.verifyAcknowledgement(message) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -154,6 +159,7 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if c.trimRepeatedProbe(message); c.suppressMessage(message) {
 		return
 	}
+	c.labelAcknowledgement(message)
 	lane := lanes.Raft
 	switch message.GetType() {
 	case raftpb.MsgApp:

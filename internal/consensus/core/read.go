@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -93,12 +94,15 @@ func (c *Core) handleConfirmedRead(confirmed raft.ReadState) {
 		return
 	}
 	for _, reader := range c.leadership.reads.finishRound(binary.LittleEndian.Uint64(confirmed.RequestCtx)) {
-		reply := &pb.ReadReply{RoundId: reader.roundID, Index: confirmed.Index}
+		reply := &pb.ReadReply{RoundId: reader.roundID, Index: confirmed.Index, Term: c.election.term}
 		c.sendMessage(reader.from, lanes.Raft, &pb.Message{Body: &pb.Message_ReadReply{ReadReply: reply}})
 	}
 }
 
 func (r *reads) handleReadReply(reply *pb.ReadReply) {
+	if r.core.stopIfDiverged(raftlog.EntryID{Term: reply.GetTerm(), Index: reply.GetIndex()}) {
+		return
+	}
 	for _, answered := range r.rounds.finishRound(reply.GetRoundId()) {
 		answered.index = reply.GetIndex()
 	}

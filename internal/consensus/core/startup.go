@@ -20,6 +20,8 @@ type startup struct {
 	recovery *recovery.Procedure // nil once the log can be trusted
 	// hasRunRaft reports that this process has recovered its log, which a later loss of the state does not undo.
 	hasRunRaft bool
+	// needsRecovery reports that a leader has contradicted the committed log, until recovery starts.
+	needsRecovery bool
 	// isCatchingUp is true during the first read and the repair of bodies.
 	isCatchingUp, isCopyingBodies bool
 	isRecovered                   bool
@@ -71,7 +73,7 @@ func (c *Core) confirmSubject(subject bcrv1.VouchSubject) error {
 }
 
 func (s *startup) startRecovery() {
-	s.isRecovered, s.logAt = false, s.core.environment.Now()+progressLogInterval
+	s.isRecovered, s.needsRecovery, s.logAt = false, false, s.core.environment.Now()+progressLogInterval
 	s.recovery = recovery.Start(s.core.config.ID, s.core.log, recoveryHost{Environment: s.core.environment, core: s.core})
 }
 
@@ -105,7 +107,7 @@ func (s *startup) advanceStartup() {
 	case s.core.state.isBusy || s.recovery != nil:
 	case s.core.state.err != nil:
 		s.core.state.reopenState()
-	case !s.core.log.Complete || !s.core.state.isUsable:
+	case s.needsRecovery || !s.core.log.Complete || !s.core.state.isUsable:
 		s.startRecovery()
 	case s.core.disk.isDurable():
 		s.hasRunRaft = true

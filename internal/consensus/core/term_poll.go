@@ -99,14 +99,14 @@ func (r *reads) handleTermReply(from uint64, reply *pb.TermReply) {
 		return
 	}
 	poll.replies[from] = reply
-	if index := poll.findConfirmedIndex(); index != 0 {
+	if leader := poll.findConfirmedLeader(); leader.GetCommitIndex() != 0 {
 		poll.replies = nil
-		r.handleReadReply(&pb.ReadReply{RoundId: poll.roundID, Index: index})
+		r.handleReadReply(&pb.ReadReply{RoundId: poll.roundID, Index: leader.GetCommitIndex(), Term: leader.GetTerm()})
 	}
 }
 
-// findConfirmedIndex returns the commit index of a leader that the replies confirm, or 0.
-func (p *termPoll) findConfirmedIndex() (index uint64) {
+// findConfirmedLeader returns the reply of a leader that the other replies confirm, or nil.
+func (p *termPoll) findConfirmedLeader() (confirmed *pb.TermReply) {
 	for _, leader := range p.replies {
 		confirmationCount := 0
 		for _, id := range leader.GetVoterIds() {
@@ -114,9 +114,9 @@ func (p *termPoll) findConfirmedIndex() (index uint64) {
 				confirmationCount++
 			}
 		}
-		if confirmationCount > len(leader.GetVoterIds())/2 {
-			index = max(index, leader.GetCommitIndex())
+		if confirmationCount > len(leader.GetVoterIds())/2 && leader.GetCommitIndex() > confirmed.GetCommitIndex() {
+			confirmed = leader
 		}
 	}
-	return index
+	return confirmed
 }

@@ -18,8 +18,8 @@ func (c *Core) isValid(message *raftpb.Message) bool {
 	case raftpb.MsgApp:
 		previous, entries := raftlog.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}, message.GetEntries()
 		return raftlog.CanFollow(previous, entries) && (len(entries) == 0 || entries[len(entries)-1].GetTerm() <= message.GetTerm())
-	case raftpb.MsgAppResp:
-		return !isForLeader || message.GetIndex() <= c.log.GetLast().Index
+	case raftpb.MsgAppResp: // verifyAcknowledgement checks its index.
+		return true
 	case raftpb.MsgHeartbeatResp:
 		readContext, isValid := decodeReadContext(message)
 		return isValid && (!isForLeader || readContext <= c.leadership.readContext)

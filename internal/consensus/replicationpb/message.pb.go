@@ -664,9 +664,11 @@ func (x *ReadRequest) GetRoundId() uint64 {
 }
 
 type ReadReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoundId       uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoundId uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The term of the entry at index.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,13 @@ func (x *ReadReply) GetRoundId() uint64 {
 func (x *ReadReply) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1803,10 +1812,11 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"forward_id\x18\x01 \x01(\x06R\tforwardId\"(\n" +
 	"\vReadRequest\x12\x19\n" +
-	"\bround_id\x18\x01 \x01(\x06R\aroundId\"<\n" +
+	"\bround_id\x18\x01 \x01(\x06R\aroundId\"P\n" +
 	"\tReadReply\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"(\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"(\n" +
 	"\vTermRequest\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\"z\n" +
 	"\tTermReply\x12\x19\n" +

@@ -1,9 +1,7 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,27 +50,4 @@ func TestKnownIssueClientTrafficSlowsChallengeClock(t *testing.T) {
 		}
 	}
 	require.Less(t, c.measureClockRate(), 0.9)
-}
-
-// Expected to fail: a replica that holds entries which a vouch gave up should acknowledge no later one. The test passes while it
-// does, if it kept running during that vouch.
-func TestKnownIssueRunningHolderOfGivenUpEntriesCountsInTheQuorum(t *testing.T) {
-	c, holders, oldDisk, _ := writeThroughThreeOfFive(t, 1)
-	c.startWithVouch(holders)
-	for range 60 {
-		c.requireWrite(holders[0])
-	}
-	diverged := holders[2]
-	diverged.pausedUntil = c.now + 2*time.Second
-	holders[0].cutPower()
-	holders[1].cutPower()
-	c.ignoresInvariants, holders[0].disk = true, oldDisk
-	vouched := slices.DeleteFunc(slices.Clone(c.hosts), func(other *host) bool { return slices.Contains(holders[1:], other) })
-	c.startWithVouch(vouched)
-	c.runFor(2 * time.Second)
-	leader := vouched[slices.IndexFunc(vouched, (*host).isLeader)]
-	vouched[slices.IndexFunc(vouched, func(other *host) bool { return other != leader })].cutPower()
-	commitIndex := leader.getStatus().CommitIndex
-	require.Less(t, commitIndex, diverged.getStatus().CommitIndex)
-	c.waitUntil("two intact replicas of five commit", func() bool { return leader.getStatus().CommitIndex > commitIndex+10 })
 }
