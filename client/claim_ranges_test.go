@@ -61,6 +61,18 @@ func (f borrowerFixture) waitForHead(t *testing.T, minHeight uint64) (height uin
 	return height
 }
 
+// waitForFinalSeries has the replica record a head for max_lag, and returns a height at or above it once the series is final there.
+func (f borrowerFixture) waitForFinalSeries(t *testing.T) uint64 {
+	_, err := f.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: common.Address{1}.Hex(), Policy: &bcrv1.Policy{Builtin: policy.NeverLiquidated}})
+	require.NoError(t, err)
+	observedHeight := f.waitForHead(t, 0) // The replica has recorded a head of at most this height.
+	require.Eventually(t, func() bool {
+		listed, err := f.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+		return err == nil && listed.GetSeries()[0].GetFinalHeight() >= observedHeight
+	}, 2*time.Minute, 20*time.Millisecond)
+	return observedHeight
+}
+
 // pauseKeeper pauses the only keeper for the rest of the test, and returns a checkpoint's height above the series' tip.
 func (f borrowerFixture) pauseKeeper(t *testing.T) (headHeight uint64) {
 	keeper := f.ListDaemons()[slices.IndexFunc(f.ListDaemons(), func(daemon *devnet.Process) bool { return daemon.Name == "keeper-1" })]
@@ -112,13 +124,7 @@ func TestClaimHistoryLeavesTheNewestBlocksToASeriesWithinMaxLag(t *testing.T) {
 	t.Parallel()
 	f := startBorrowerFixture(t, 1)
 	history := client.History{Wallet: common.Address{1}, Filter: f.filter, MaxLagMs: 3_600_000}
-	_, err := f.registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: history.Wallet.Hex(), Policy: &bcrv1.Policy{Builtin: policy.NeverLiquidated}})
-	require.NoError(t, err)
-	observedHeight := f.waitForHead(t, 0) // The replica has recorded a head of at most this height.
-	require.Eventually(t, func() bool {
-		listed, err := f.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
-		return err == nil && listed.GetSeries()[0].GetFinalHeight() >= observedHeight
-	}, 2*time.Minute, 20*time.Millisecond)
+	observedHeight := f.waitForFinalSeries(t)
 	headHeight := f.pauseKeeper(t)
 
 	bounds := f.claimHistory(t, f.source, history)
@@ -191,4 +197,19 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []uint64{4, headHeight}, f.claimHistory(t, f.source, resumedRun))
 	})
+}
+
+func TestClaimHistoryLeavesTheNewestBlocksToASeriesIfTheyAreThe16thGap(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 1)
+	history := client.History{Wallet: common.Address{1}, Filter: f.filter, MaxLagMs: 3_600_000}
+	for height := uint64(1); height < 2*14; height += 2 {
+		f.claimHistory(t, f.source, client.History{Wallet: history.Wallet, Filter: f.filter, FirstHeight: height, ThroughHeight: &height})
+	}
+	observedHeight := f.waitForFinalSeries(t)
+	f.pauseKeeper(t)
+
+	bounds := f.claimHistory(t, f.source, history)
+	require.Len(t, bounds, 2)
+	require.Less(t, bounds[1], observedHeight)
 }

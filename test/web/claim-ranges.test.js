@@ -87,6 +87,37 @@ test("a plan covers the ranges that GetGaps has merged into its last one, while 
   );
 });
 
+test("a plan leaves the newest blocks to the series if they are exactly the 16th gap", async (context) => {
+  const account = createFundedAccount();
+  const wallet = account.signer.address;
+  const heights = Array.from({ length: 14 }, (_, index) => 2 * index + 1);
+  for (const height of heights) {
+    const range = [`--first-height=${height}`, `--through-height=${height}`];
+    cluster.runCommand("claim", "submit", "--wallet", wallet, "--bond=1000", ...range);
+  }
+  claimSingleBlocks(wallet, heights);
+  const listSeries = () => client.registry.listSeries({});
+  while ((await listSeries()).series[0].tipHeight === undefined) await sleep(100);
+  for (const name of ["keeper-1", "keeper-2"]) {
+    cluster.pauseProcess(name);
+    context.after(() => cluster.resumeProcess(name));
+  }
+  // The claims that the keepers have already sent end at or below the next checkpoint.
+  for (let round = 0; round < 2; round++) {
+    const { checkpoint } = await listSeries();
+    while ((await listSeries()).checkpoint.height <= checkpoint.height) await sleep(100);
+  }
+  const { series, checkpoint } = await listSeries();
+  const target = { case: "throughHeight", value: checkpoint.height };
+  const { ranges } = await client.registry.getGaps({ wallet, account: wallet, policy: { ...policy, target } });
+  assert.deepEqual([ranges.length, ranges[15].throughHeight], [16, checkpoint.height]);
+  const { claims } = await account.planClaims(source, { policy: { ...policy, maxAgeMs: 10n ** 13n } });
+  assert.deepEqual(
+    claims.map(({ scope }) => [scope.fromHeight, scope.throughHeight]),
+    [[0n, series[0].definition.firstHeight - 1n]],
+  );
+});
+
 test("a claim spans events between gaps only if it lists them, and they raise its bond by less than it saves", async () => {
   const account = createFundedAccount();
   claimSingleBlocks(busyWallet, [1, 3, 5]);

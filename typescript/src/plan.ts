@@ -130,11 +130,10 @@ export async function findGaps(
     getGaps({ case: "throughTimestamp", value: getMaximum(getUnixTime() - renewalAgeMs / 1000n, 1n) }),
     listTimelyClaims(client, state, wallet, { account, windowMs: terms.windowMs, maxAgeMs }),
   ]);
+  const isMerged = await isLastGapMerged(client, { wallet, account, policy, maxAgeMs }, gaps.ranges, headHeight);
   // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
   const isRecent = (range: Range) =>
-    range.throughHeight === headHeight &&
-    gaps.ranges.length < maxGapRangeCount &&
-    !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
+    range.throughHeight === headHeight && !isMerged && !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
   const isBonded = (range: Range) => openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter));
   const unbonded = gaps.ranges.filter((range) => !isBonded(range));
   const overdue = unbonded.filter((range) => !isRecent(range));
@@ -144,6 +143,20 @@ export async function findGaps(
   const recent = overdue.length > 0 && unbonded.find(isRecent);
   if (recent && !(await hasActiveSeries(client, policy, recent.fromHeight))) ranges.push({ ...recent, isOptional: true });
   return { groups: groupGaps(ranges, isBonded), provenPositions: gaps.provenPositions };
+}
+
+/** Reports whether the last of ranges, which GetGaps returned for query, spans a gap that ends below headHeight. */
+async function isLastGapMerged(
+  client: Client,
+  query: { wallet: string; account: string; policy: Policy; maxAgeMs: bigint },
+  ranges: Range[],
+  headHeight: bigint,
+): Promise<boolean> {
+  if (ranges.length < maxGapRangeCount) return false;
+  const target = { case: "throughHeight", value: headHeight } as const;
+  const policy = { ...query.policy, firstHeight: ranges[ranges.length - 1].fromHeight, target };
+  const remaining = await client.registry.getGaps({ ...query, policy });
+  return remaining.ranges.some(({ throughHeight }) => throughHeight < headHeight);
 }
 
 /** Starts a new group after heights that are bonded, because submitPlan skips a claim that overlaps those. */
