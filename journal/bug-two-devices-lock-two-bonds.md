@@ -16,3 +16,6 @@ together lock one bond".
 
 **Failed attempts.** None was tried. A derived salt cannot work, because the id also covers the range and the expiry. A scan of the
 account's claims in Apply would have a length that third parties control.
+
+**Claims that v0.4.0 stored.** They lack the field, so two devices that resent theirs together after an upgrade of the page locked two bonds. A later tester, also a model,
+suspected it, and the two releases' pages reproduced it in Chromium. A resend now adds the condition (test/web/package.test.js: "two claims that an earlier release stored").

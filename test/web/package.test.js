@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import {
   Account,
   ClaimStatus,
@@ -16,6 +16,7 @@ import {
   parseGenesis,
   Reason,
   RegistryError,
+  SubmitClaimRequestSchema,
   VerdictKind,
   VerdictReason,
 } from "@wuyan-lending/bcr";
@@ -303,4 +304,41 @@ test("a stored claim is not resent once a series with a longer window covers its
   assert.equal(await account.resendStoredClaim(signer.address), undefined);
   assert.equal(account.store.size, 0);
   assert.equal((await client.registry.getBalance({ account: signer.address })).escrowed, 0n);
+});
+
+test("two claims that an earlier release stored lock one bond if they are resent together", async () => {
+  const signer = createFundedSigner();
+  const accounts = [new Account(new Client(cluster), signer), new Account(new Client(cluster), signer)];
+  const interrupt = () => {
+    throw new Error("interrupted after signing");
+  };
+  for (const account of accounts) {
+    const plan = await account.planClaims(source, { policy, bond: 1000n, windowMs: 3_600_000n });
+    await assert.rejects(account.submitPlan(plan, { onStored: interrupt }), /interrupted after signing/);
+    // v0.4.0 stored only these fields.
+    const [[key, stored]] = account.store;
+    const { claim, signature, provenMembers } = fromBinary(SubmitClaimRequestSchema, stored);
+    account.store.set(
+      key,
+      toBinary(SubmitClaimRequestSchema, create(SubmitClaimRequestSchema, { claim, signature, provenMembers })),
+    );
+  }
+  const arrivals = accounts.map(
+    ({ client: { registry } }) =>
+      new Promise((resolve) => {
+        const { submitClaim } = registry;
+        registry.submitClaim = async (request) => {
+          resolve();
+          await Promise.all(arrivals);
+          return submitClaim(request);
+        };
+      }),
+  );
+  const seals = await Promise.all(accounts.map((account) => account.resendStoredClaim(signer.address)));
+  assert.equal(seals.filter(Boolean).length, 1);
+  assert.equal((await client.registry.getBalance({ account: signer.address })).escrowed, 1000n);
+  assert.deepEqual(
+    accounts.map(({ store }) => store.size),
+    [0, 0],
+  );
 });

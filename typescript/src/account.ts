@@ -317,11 +317,13 @@ export class Account {
 
   /** Deletes key from the store once the outcome of request is known. The result is undefined if another claim has taken its range. */
   async #sendClaim(key: string, stored: StoredClaim, state: GetRegistryResponse, options: RetryOptions, mayBeApplied: boolean) {
+    // An earlier release stored no condition. stored keeps its 0, with which the checks let the claim replace no other.
+    const request = { ...stored.request, firstUnseenSequence: stored.request.firstUnseenSequence || state.claimCount + 1n };
     let isResend = mayBeApplied;
     const sendRequest = async () => {
       if (isResend && !(await this.#checkResend(key, stored, state, options).catch(throwInconclusive))) return undefined;
       isResend = true;
-      return this.#submitUnlessUnfrozen(stored.request, options);
+      return this.#submitUnlessUnfrozen(request, options);
     };
     try {
       const seal = await sendUntilKnown(sendRequest, options, mayBeApplied);
