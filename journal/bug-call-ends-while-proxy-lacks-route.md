@@ -12,3 +12,5 @@
 typescript/test/failover.test.js. In TypeScript, any 404 of the only proxy still ends the call.
 
 **Cost:** If the route never returns, such a call lasts until its retry timeout.
+`Account.Transfer` and the commands then resend the request, as documented, until the route returns or they are interrupted. The error is `OUTCOME_UNKNOWN`
+(`TestTransferBehindAProxyWithoutARouteIsResentUntilItsContextEnds`).
