@@ -22,3 +22,7 @@ The registry now reports either as `Series.lost_height`, which fails the `keeper
 
 A second loss after the upgrade at first hid the `lost_height` (`second-loss-hides-lost-height`). A series that accepts repairs now counts only up to the end of those
 (`TestLaterLossDoesNotHideALostHeight`).
+
+**Several retired series.** A later tester, also a model, suspected `lost_height` there, and a test of the state machine confirmed three errors. Two series with the same gap each counted
+as the other's replacement. A predecessor that covered the first lost height hid the rest of a lost tail. A gap that two series covered together was reported. The search now follows
+each term through the heights that the other series have (`TestLostHeightAmongSeveralRetiredSeries`). It changes no state, and its cost was not measured.

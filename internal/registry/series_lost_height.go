@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -13,36 +14,69 @@ func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) 
 	if !retired.GetRetired() || retired.GetRetractionCount() == 0 {
 		return nil
 	}
-	coversTerms := func(isSelected func(*bcrv1.Series) bool) bool {
-		isCovered := map[claim.Term]bool{}
-		for i, series := range listed {
-			if isSelected(series) {
-				for _, term := range filters[i].Terms() {
-					isCovered[term] = true
-				}
+	// otherIndexes has, for each term, the ascending indexes of the other series with that term.
+	otherIndexes := map[claim.Term][]int{}
+	for i, filter := range filters {
+		for _, term := range filter.Terms() {
+			if i != index {
+				otherIndexes[term] = append(otherIndexes[term], i)
 			}
 		}
-		return !slices.ContainsFunc(filters[index].Terms(), func(term claim.Term) bool { return !isCovered[term] })
 	}
-	if !coversTerms(func(series *bcrv1.Series) bool { return !series.GetRetired() }) {
-		return nil // It has no successor, so its coverage was meant to end.
-	}
-	isTakenOver := func(fromHeight, throughHeight uint64) bool {
-		return coversTerms(func(series *bcrv1.Series) bool {
-			firstHeight := series.GetDefinition().FirstHeight
-			return series != retired && firstHeight != nil && *firstHeight <= fromHeight &&
-				(!series.GetRetired() || getEndHeight(series) > throughHeight)
-		})
-	}
-	for _, gap := range retired.GetGaps() {
-		if !retired.GetAcceptsRepairs() && !isTakenOver(gap.GetFromHeight(), gap.GetThroughHeight()) {
-			return new(gap.GetFromHeight())
+	terms := filters[index].Terms()
+	for _, term := range terms {
+		if !slices.ContainsFunc(otherIndexes[term], func(i int) bool { return !listed[i].GetRetired() }) {
+			return nil // It has no successor, so its coverage was meant to end.
 		}
 	}
-	if endHeight := getEndHeight(retired); !isTakenOver(endHeight, endHeight) {
-		return &endHeight
+	// findUncoveredHeight returns the lowest height from fromHeight on at which the other series lack a term, or math.MaxUint64.
+	// The end of a lost tail is unknown. It may exceed that of an older series, but not that of a successor.
+	findUncoveredHeight := func(fromHeight uint64, isTail bool) uint64 {
+		lowestHeight := uint64(math.MaxUint64)
+		for _, term := range terms {
+			height := fromHeight
+			for hasAdvanced := true; hasAdvanced; {
+				hasAdvanced = false
+				for _, i := range otherIndexes[term] {
+					if endHeight := findCoverageEnd(listed[i], height); endHeight > height {
+						if height, hasAdvanced = endHeight, true; isTail && i > index {
+							height = math.MaxUint64
+						}
+					}
+				}
+			}
+			lowestHeight = min(lowestHeight, height)
+		}
+		return lowestHeight
+	}
+	for _, gap := range retired.GetGaps() {
+		if retired.GetAcceptsRepairs() {
+			break
+		}
+		if height := findUncoveredHeight(gap.GetFromHeight(), false); height <= gap.GetThroughHeight() {
+			return &height
+		}
+	}
+	if height := findUncoveredHeight(getEndHeight(retired), true); height != math.MaxUint64 {
+		return &height
 	}
 	return nil
+}
+
+// findCoverageEnd returns the lowest height from fromHeight on that series lacks and keepers will not claim, or math.MaxUint64.
+func findCoverageEnd(series *bcrv1.Series, fromHeight uint64) uint64 {
+	if firstHeight := series.GetDefinition().FirstHeight; firstHeight == nil || *firstHeight > fromHeight {
+		return fromHeight
+	}
+	if !series.GetRetired() {
+		return math.MaxUint64
+	}
+	for _, gap := range series.GetGaps() {
+		if !series.GetAcceptsRepairs() && gap.GetThroughHeight() >= fromHeight {
+			return max(fromHeight, gap.GetFromHeight())
+		}
+	}
+	return max(fromHeight, getEndHeight(series))
 }
 
 // getEndHeight returns the height at which series continues, once keepers have repaired its gaps.

@@ -1,10 +1,13 @@
 package registry_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -67,4 +70,86 @@ func TestLaterLossDoesNotHideALostHeight(t *testing.T) {
 	listed, err := state.View().ListSeries()
 	require.NoError(t, err)
 	require.Equal(t, new(uint64(20)), listed.GetSeries()[0].LostHeight)
+}
+
+func TestLostHeightAmongSeveralRetiredSeries(t *testing.T) {
+	// Each series has a claim on every 10 heights from firstHeight up to endHeight, and loses those that start at lostHeights.
+	type retiredSeries struct {
+		firstHeight, endHeight uint64
+		lostHeights            []uint64
+		expected               *uint64
+	}
+	const activeFirstHeight = 60
+	for name, chain := range map[string][]retiredSeries{
+		"loss below a retired successor":        {{0, 30, []uint64{20}, new(uint64(20))}, {30, 60, nil, nil}},
+		"loss within a retired successor":       {{0, 30, []uint64{20}, nil}, {20, 60, nil, nil}},
+		"same gap in two series":                {{0, 40, []uint64{20}, new(uint64(20))}, {10, 60, []uint64{20}, new(uint64(20))}},
+		"different gaps in two series":          {{0, 50, []uint64{20}, nil}, {10, 60, []uint64{30}, nil}},
+		"gap that two series cover together":    {{0, 20, nil, nil}, {0, 40, []uint64{10, 20}, nil}, {20, 60, nil, nil}},
+		"tail beyond the end of a predecessor":  {{0, 50, nil, nil}, {30, 60, []uint64{40, 50}, new(uint64(50))}},
+		"tail that a predecessor covers":        {{0, 60, nil, nil}, {30, 60, []uint64{40, 50}, nil}},
+		"unclaimed heights after its successor": {{0, 30, []uint64{20}, nil}, {20, 40, nil, nil}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := registrytest.New(t)
+			state.RulesVersion = 3
+			definitions := make([]claim.SeriesDefinition, len(chain))
+			for i, series := range chain {
+				definitions[i] = state.NewSeriesDefinition()
+				definitions[i].Name, definitions[i].Bond, definitions[i].FirstHeight = fmt.Sprint("series-", i), registrytest.Bond+uint64(i), &series.firstHeight
+				state.MustApply(registry.EncodeAddSeries(definitions[i]))
+			}
+			var lostSeals []*registry.Seal
+			for fromHeight := uint64(0); fromHeight < activeFirstHeight; fromHeight += 10 {
+				state.AddBlocks(9)
+				state.AddBlocks(1, newLiquidations(0, 1)...)
+				for i, series := range chain {
+					if fromHeight < series.firstHeight || fromHeight >= series.endHeight {
+						continue
+					}
+					statement := state.NewSeriesClaim(fromHeight, fromHeight+9)
+					statement.Bond = definitions[i].Bond
+					if seal := state.Seal(statement, ledger.Position{Height: fromHeight + 9}); slices.Contains(series.lostHeights, fromHeight) {
+						lostSeals = append(lostSeals, seal)
+					}
+				}
+			}
+			for _, definition := range definitions {
+				state.MustApply(registry.EncodeRetireSeries(definition.Name))
+			}
+			state.AddSeries(activeFirstHeight)
+			for _, seal := range lostSeals {
+				require.Nil(t, state.Refute(seal, ledger.Position{Height: seal.Claim.ThroughHeight}).Err)
+			}
+			listed, err := state.View().ListSeries()
+			require.NoError(t, err)
+			for i, series := range chain {
+				require.Equal(t, series.expected, listed.GetSeries()[i].LostHeight, "series %d", i)
+			}
+			state.AddSeries(0)
+			listed, err = state.View().ListSeries()
+			require.NoError(t, err)
+			for _, series := range listed.GetSeries() {
+				require.Nil(t, series.LostHeight)
+			}
+		})
+	}
+}
+
+// Expected to fail: a series that was complete when it was retired has no lost_height.
+func TestKnownIssueRepairedSeriesHasLostHeightAfterForcedRetirement(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddSeries(0)
+	state.AddBlocks(9)
+	state.AddBlocks(1, newLiquidations(0, 1)...)
+	omitted := ledger.Position{Height: 9}
+	require.Nil(t, state.Refute(state.Seal(state.NewSeriesClaim(0, 9), omitted), omitted).Err)
+	state.Seal(state.NewSeriesClaim(0, 9))
+	state.MustApply(registry.EncodeRetireSeries(registrytest.SeriesName))
+	state.AddBlocks(10)
+	state.AddSeries(19)
+	listed, err := state.View().ListSeries()
+	require.NoError(t, err)
+	require.Empty(t, listed.GetSeries()[0].GetGaps())
+	require.Equal(t, new(uint64(10)), listed.GetSeries()[0].LostHeight)
 }
