@@ -29,23 +29,10 @@ func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) 
 			return nil // It has no successor, so its coverage was meant to end.
 		}
 	}
-	// findUncoveredHeight returns the lowest height from fromHeight on at which the other series lack a term, or math.MaxUint64.
-	// The end of a lost tail is unknown. It may exceed that of an older series, but not that of a successor.
-	findUncoveredHeight := func(fromHeight uint64, isTail bool) uint64 {
+	findLowestUncovered := func(fromHeight uint64, firstSuccessorIndex int) uint64 {
 		lowestHeight := uint64(math.MaxUint64)
 		for _, term := range terms {
-			height := fromHeight
-			for hasAdvanced := true; hasAdvanced; {
-				hasAdvanced = false
-				for _, i := range otherIndexes[term] {
-					if endHeight := findCoverageEnd(listed[i], height); endHeight > height {
-						if height, hasAdvanced = endHeight, true; isTail && i > index {
-							height = math.MaxUint64
-						}
-					}
-				}
-			}
-			lowestHeight = min(lowestHeight, height)
+			lowestHeight = min(lowestHeight, findUncoveredHeight(listed, otherIndexes[term], fromHeight, firstSuccessorIndex))
 		}
 		return lowestHeight
 	}
@@ -53,14 +40,34 @@ func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) 
 		if retired.GetAcceptsRepairs() {
 			break
 		}
-		if height := findUncoveredHeight(gap.GetFromHeight(), false); height <= gap.GetThroughHeight() {
+		if height := findLowestUncovered(gap.GetFromHeight(), len(listed)); height <= gap.GetThroughHeight() {
 			return &height
 		}
 	}
-	if height := findUncoveredHeight(getEndHeight(retired), true); height != math.MaxUint64 {
+	// The end of a lost tail is unknown. It may exceed that of an older series, but not that of a successor.
+	if height := findLowestUncovered(getEndHeight(retired), index+1); height != math.MaxUint64 {
 		return &height
 	}
 	return nil
+}
+
+// findUncoveredHeight returns the lowest height from fromHeight on that the series at indexes of listed all lack, or math.MaxUint64.
+// The search ends with that value once it reaches the coverage of a series at firstSuccessorIndex or later.
+func findUncoveredHeight(listed []*bcrv1.Series, indexes []int, fromHeight uint64, firstSuccessorIndex int) uint64 {
+	for {
+		endHeight := fromHeight
+		for _, i := range indexes {
+			seriesEnd := findCoverageEnd(listed[i], fromHeight)
+			if seriesEnd > fromHeight && i >= firstSuccessorIndex {
+				return math.MaxUint64
+			}
+			endHeight = max(endHeight, seriesEnd)
+		}
+		if endHeight == fromHeight {
+			return fromHeight
+		}
+		fromHeight = endHeight
+	}
 }
 
 // findCoverageEnd returns the lowest height from fromHeight on that series lacks and keepers will not claim, or math.MaxUint64.

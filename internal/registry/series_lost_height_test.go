@@ -72,14 +72,47 @@ func TestLaterLossDoesNotHideALostHeight(t *testing.T) {
 	require.Equal(t, new(uint64(20)), listed.GetSeries()[0].LostHeight)
 }
 
-func TestLostHeightAmongSeveralRetiredSeries(t *testing.T) {
-	// Each series has a claim on every 10 heights from firstHeight up to endHeight, and loses those that start at lostHeights.
-	type retiredSeries struct {
-		firstHeight, endHeight uint64
-		lostHeights            []uint64
-		expected               *uint64
-	}
+// retiredSeries has a claim on every 10 heights from firstHeight up to endHeight, and loses those that start at lostHeights.
+type retiredSeries struct {
+	firstHeight, endHeight uint64
+	lostHeights            []uint64
+	expected               *uint64
+}
+
+// addRetiredSeries adds chain, and an active series from height 60.
+func addRetiredSeries(t *testing.T, state *registrytest.Registry, chain []retiredSeries) {
 	const activeFirstHeight = 60
+	definitions := make([]claim.SeriesDefinition, len(chain))
+	for i, series := range chain {
+		definitions[i] = state.NewSeriesDefinition()
+		definitions[i].Name, definitions[i].Bond, definitions[i].FirstHeight = fmt.Sprint("series-", i), registrytest.Bond+uint64(i), &series.firstHeight
+		state.MustApply(registry.EncodeAddSeries(definitions[i]))
+	}
+	var lostSeals []*registry.Seal
+	for fromHeight := uint64(0); fromHeight < activeFirstHeight; fromHeight += 10 {
+		state.AddBlocks(9)
+		state.AddBlocks(1, newLiquidations(0, 1)...)
+		for i, series := range chain {
+			if fromHeight < series.firstHeight || fromHeight >= series.endHeight {
+				continue
+			}
+			statement := state.NewSeriesClaim(fromHeight, fromHeight+9)
+			statement.Bond = definitions[i].Bond
+			if seal := state.Seal(statement, ledger.Position{Height: fromHeight + 9}); slices.Contains(series.lostHeights, fromHeight) {
+				lostSeals = append(lostSeals, seal)
+			}
+		}
+	}
+	for _, definition := range definitions {
+		state.MustApply(registry.EncodeRetireSeries(definition.Name))
+	}
+	state.AddSeries(activeFirstHeight)
+	for _, seal := range lostSeals {
+		require.Nil(t, state.Refute(seal, ledger.Position{Height: seal.Claim.ThroughHeight}).Err)
+	}
+}
+
+func TestLostHeightAmongSeveralRetiredSeries(t *testing.T) {
 	for name, chain := range map[string][]retiredSeries{
 		"loss below a retired successor":        {{0, 30, []uint64{20}, new(uint64(20))}, {30, 60, nil, nil}},
 		"loss within a retired successor":       {{0, 30, []uint64{20}, nil}, {20, 60, nil, nil}},
@@ -93,34 +126,7 @@ func TestLostHeightAmongSeveralRetiredSeries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			state := registrytest.New(t)
 			state.RulesVersion = 3
-			definitions := make([]claim.SeriesDefinition, len(chain))
-			for i, series := range chain {
-				definitions[i] = state.NewSeriesDefinition()
-				definitions[i].Name, definitions[i].Bond, definitions[i].FirstHeight = fmt.Sprint("series-", i), registrytest.Bond+uint64(i), &series.firstHeight
-				state.MustApply(registry.EncodeAddSeries(definitions[i]))
-			}
-			var lostSeals []*registry.Seal
-			for fromHeight := uint64(0); fromHeight < activeFirstHeight; fromHeight += 10 {
-				state.AddBlocks(9)
-				state.AddBlocks(1, newLiquidations(0, 1)...)
-				for i, series := range chain {
-					if fromHeight < series.firstHeight || fromHeight >= series.endHeight {
-						continue
-					}
-					statement := state.NewSeriesClaim(fromHeight, fromHeight+9)
-					statement.Bond = definitions[i].Bond
-					if seal := state.Seal(statement, ledger.Position{Height: fromHeight + 9}); slices.Contains(series.lostHeights, fromHeight) {
-						lostSeals = append(lostSeals, seal)
-					}
-				}
-			}
-			for _, definition := range definitions {
-				state.MustApply(registry.EncodeRetireSeries(definition.Name))
-			}
-			state.AddSeries(activeFirstHeight)
-			for _, seal := range lostSeals {
-				require.Nil(t, state.Refute(seal, ledger.Position{Height: seal.Claim.ThroughHeight}).Err)
-			}
+			addRetiredSeries(t, state, chain)
 			listed, err := state.View().ListSeries()
 			require.NoError(t, err)
 			for i, series := range chain {
