@@ -213,3 +213,25 @@ func TestClaimHistoryLeavesTheNewestBlocksToASeriesIfTheyAreThe16thGap(t *testin
 	require.Len(t, bounds, 2)
 	require.Less(t, bounds[1], observedHeight)
 }
+
+func TestClaimHistoryDefersNoRenewalForAClaimThatIsTooLate(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 0)
+	const hourMs = 3_600_000
+	firstHeight := f.waitForHead(t, 1)
+	history := client.History{Wallet: common.Address{1}, Filter: f.filter, WindowMs: 6 * hourMs, ThroughHeight: &firstHeight, MaxAgeMs: 4 * hourMs}
+	f.claimHistory(t, f.source, history)
+	history.WindowMs = 0
+	seals, err := f.account.ClaimHistory(t.Context(), f.source, history)
+	require.NoError(t, err)
+	_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
+	require.NoError(t, err)
+
+	headHeight := f.waitForHead(t, firstHeight+1)
+	history.ThroughHeight, history.DefersRenewal = &headHeight, true
+	timely := history
+	timely.MaxAgeMs = 8 * hourMs
+	_, err = f.account.ClaimHistory(t.Context(), f.source, timely)
+	require.ErrorIs(t, err, client.ErrRenewalDeferred)
+	require.Equal(t, []uint64{firstHeight + 1, headHeight}, f.claimHistory(t, f.source, history))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -38,12 +39,18 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) ([]*b
 
 // findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before
 // fromHeight or was sealed before that height was attested. Any earlier one qualifies if only a series covers some height between
-// it and fromHeight. It returns nil if there is none.
+// it and fromHeight. It returns nil if there is none. A claim that becomes final too late for MaxAgeMs never qualifies.
 func (a *Account) findRenewedClaim(ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, fromHeight uint64) (*bcrv1.Claim, error) {
 	open, err := a.listOpenClaims(ctx, history, len(history.Filter.Terms()))
 	if err != nil {
 		return nil, err
 	}
+	newWindowMs := max(cmp.Or(history.WindowMs, history.MinWindowMs), registry.GetLimits().GetMinWindowMs())
+	open = slices.DeleteFunc(open, func(sealed *bcrv1.SealedClaim) bool {
+		ageMs := uint64(max(time.Now().UnixMilli()-int64(sealed.GetThroughTimestamp())*1000, 0))
+		isLate := ageMs+sealed.GetRemainingWindowMs() > history.MaxAgeMs
+		return isLate && newWindowMs < min(history.MaxAgeMs, sealed.GetClaim().GetWindowMs()) // Otherwise a new claim is no better.
+	})
 	for _, sealed := range slices.Backward(open) {
 		if sealed.GetClaim().GetScope().GetThroughHeight()+1 == fromHeight || sealed.GetCheckpoint().GetHeight() < fromHeight {
 			return sealed.GetClaim(), nil

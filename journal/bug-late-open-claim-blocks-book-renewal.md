@@ -1,0 +1,9 @@
+# An open claim that was too late for `max_age` blocked every renewal of a book
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `late-open-claim-blocks-book-renewal`.
+- **Symptom:** after a `--wallets` run with a window above `max_age`, and one that replaced its claims, each renewal sealed nothing. `CLEAN` lapsed until the long window ended.
+- **Cause:** any open claim of the account deferred the renewal, even one that did not count.
+- **Fix:** a claim defers no renewal if its last block will be older than `max_age` when it is final, and a new claim would have a shorter window.
+- **Test:** `TestClaimHistoryDefersNoRenewalForAClaimThatIsTooLate`.
+- **Cost:** the renewal locks its bond beside that of the late claim.
