@@ -152,6 +152,28 @@ func SyncDirectory[Directory syncCloser](open func(string) (Directory, error), p
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// SyncTree makes root, its entry, and the files and directories in it durable. It follows no link below root, and skips what the
+// process may not read. open is os.Open or a vfs.FS's OpenDir, which also open a file.
+func SyncTree[File syncCloser](open func(string) (File, error), root string) error {
+	syncPath := func(path string) error {
+		if err := SyncDirectory(open, path); !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		return nil
+	}
+	err := fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case errors.Is(err, fs.ErrPermission):
+			return nil
+		case err == nil && (entry.IsDir() || entry.Type().IsRegular()):
+			return syncPath(filepath.Join(root, name))
+		default:
+			return err
+		}
+	})
+	return cmp.Or(err, syncPath(root+string(filepath.Separator)+".."))
+}
+
 // CreateDirectory is os.MkdirAll, and also makes the entry of path, and of each new parent, durable.
 func CreateDirectory(path string, mode fs.FileMode) error {
 	return createDirectory(path, mode, func(parent string) error { return SyncDirectory(os.Open, parent) })

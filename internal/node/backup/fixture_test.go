@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/client"
@@ -86,7 +87,7 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
 			config := startCluster(t, newClusterConfig(t, 1)).initializeSuccessor()
 			runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, path)
-			require.NoError(t, backup.AcceptRestoredFiles(provision.GetDataDirectory(provision.Layout(config.Directory).ReplicaDirectory(1))))
+			require.NoError(t, backup.AcceptRestoredFiles(vfs.Default, provision.Layout(config.Directory).ReplicaDirectory(1)))
 			// A backup has no headers, and the fixture's source is not running.
 			getHeaderPath := func(directory string) string { return filepath.Join(provision.GetDataDirectory(directory), "headers") }
 			require.NoError(t, os.CopyFS(getHeaderPath(provision.Layout(config.Directory).ReplicaDirectory(1)), os.DirFS(getHeaderPath(filepath.Dir(path)))))

@@ -2,12 +2,15 @@ package backup_test
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +21,29 @@ import (
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
+
+// requireSyncBeforeAcceptance checks that a replica syncs every copied file and directory, and does not start if it cannot.
+func requireSyncBeforeAcceptance(t *testing.T, replicaDirectory string) {
+	unsynced := map[string]bool{filepath.Dir(replicaDirectory): true}
+	require.NoError(t, filepath.WalkDir(replicaDirectory, func(path string, _ fs.DirEntry, err error) error {
+		unsynced[path] = true
+		return err
+	}))
+	var syncErr error = errorfs.ErrInjected
+	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileSync {
+			return nil
+		}
+		if syncErr == nil {
+			delete(unsynced, filepath.Clean(operation.Path))
+		}
+		return syncErr
+	}))
+	require.ErrorIs(t, backup.AcceptRestoredFiles(fileSystem, replicaDirectory), errorfs.ErrInjected)
+	syncErr = nil
+	require.NoError(t, backup.AcceptRestoredFiles(fileSystem, replicaDirectory))
+	require.Empty(t, unsynced)
+}
 
 func TestRestoredReplicaServesOnlyTheRestoredData(t *testing.T) {
 	t.Parallel()
@@ -61,7 +87,10 @@ func TestRestoredReplicaServesOnlyTheRestoredData(t *testing.T) {
 	require.NoError(t, err)
 	content[0] ^= 1
 	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
-	require.ErrorContains(t, backup.AcceptRestoredFiles(installedData), filepath.Base(tables[0]))
+	require.ErrorContains(t, backup.AcceptRestoredFiles(vfs.Default, filepath.Dir(installedData)), filepath.Base(tables[0]))
+
+	installData(restoredData)
+	requireSyncBeforeAcceptance(t, filepath.Dir(installedData))
 
 	installData(restoredData)
 	var audited cliv1.AuditReport

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
@@ -62,8 +63,10 @@ func writeManifest(dataDirectory string) error {
 }
 
 // AcceptRestoredFiles must precede the opening of a replica's stores. At the first start after a restore, it fails unless
-// dataDirectory has exactly the restored files: the stores cannot tell them from those of an earlier cluster.
-func AcceptRestoredFiles(dataDirectory string) error {
+// the data directory has exactly the restored files: the stores cannot tell them from those of an earlier cluster. It then makes
+// the operator's copy of replicaDirectory durable, because every replica is about to acknowledge writes on top of such a copy.
+func AcceptRestoredFiles(fileSystem vfs.FS, replicaDirectory string) error {
+	dataDirectory := provision.GetDataDirectory(replicaDirectory)
 	path := filepath.Join(dataDirectory, manifestFile)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -84,6 +87,11 @@ func AcceptRestoredFiles(dataDirectory string) error {
 		actualChecksum, isPresent := actual[name]
 		if expectedChecksum, isExpected := expected[name]; isPresent != isExpected || actualChecksum != expectedChecksum {
 			return fmt.Errorf("%s differs from what bcr restore wrote, for example in %s: move that directory away, and copy the restored one again", dataDirectory, name)
+		}
+	}
+	for _, root := range []string{dataDirectory, replicaDirectory} { // The first may be a link.
+		if err := filesystem.SyncTree(fileSystem.OpenDir, root); err != nil {
+			return fmt.Errorf("sync the restored files: %w", err)
 		}
 	}
 	if err := os.Remove(path); err != nil {

@@ -1,0 +1,9 @@
+# A power loss soon after a restore destroyed every replica's state
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `power-loss-after-restore-stops-cluster`.
+- **Symptom:** the operator copied the restored directories to the hosts, and all lost power before the kernel had written them. No replica had an intact state, and the claims acknowledged since were unreadable.
+- **Cause:** a replica verified the copy through the page cache, and synced none of it.
+- **Fix:** at its first start after a restore, a replica syncs its whole directory before it opens a store.
+- **Test:** `TestRestoredReplicaServesOnlyTheRestoredData`.
+- **Cost:** that start waits until the copy is on the disk.
