@@ -84,13 +84,16 @@ func (w *writer) commitGroup(group []*pendingWrite) {
 	if w.store.damagedSegment.Load() == uint32(w.lastSegment) {
 		w.closeSegment()
 	}
-	isFirstGroup := w.file == nil
+	previousSegment := w.lastSegment
 	err := w.appendGroup(group)
 	if err != nil {
 		w.closeSegment()
-		if isFirstGroup && w.progress.End.Segment == w.lastSegment {
-			// Otherwise a full disk would leave one file for each attempt. A file that remains is harmless.
+		if w.lastSegment != previousSegment {
+			// Otherwise a failing disk would use one file and one number for each attempt. The index has no record of this
+			// segment, and createSegment skips a file that remains.
 			_ = w.store.config.FS.Remove(w.store.getSegmentPath(w.lastSegment))
+			w.lastSegment--
+			w.store.firstMutableSegment.Store(uint32(w.lastSegment + 1))
 		}
 	} else if w.progress.End.Offset >= w.store.config.SegmentBytes {
 		w.closeSegment()
@@ -141,8 +144,9 @@ func (w *writer) publishRecords(updates []indexUpdate) error {
 
 func (w *writer) createSegment() error {
 	// A segment that was absent during the replay may have been put back. Create would empty it.
-	for w.lastSegment++; ; w.lastSegment++ {
-		if _, err := w.store.config.FS.Stat(w.store.getSegmentPath(w.lastSegment)); errors.Is(err, os.ErrNotExist) {
+	for segment := w.lastSegment + 1; ; segment++ {
+		if _, err := w.store.config.FS.Stat(w.store.getSegmentPath(segment)); errors.Is(err, os.ErrNotExist) {
+			w.lastSegment = segment
 			break
 		} else if err != nil {
 			return err
