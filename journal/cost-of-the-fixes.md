@@ -57,7 +57,7 @@ Unlike `capacity`, this workload has keepers, default verdicts, lenders' reads, 
 | Whole run, s | 217; 207 | 195; 175; 184 |
 
 Two runs of v0.4.0 reached the timeout after their load had ended. The first still checked its history and gave figures. The second gave none, and logged a stalled disk.
-In the third run of 33722f6, 1,174 write attempts failed with `STORAGE_FAILURE`, which no other run reported. Its logs were not kept, so the cause is unknown.
+In the third run of 33722f6, 1,174 write attempts failed with `STORAGE_FAILURE`, which no other run reported. Its logs were not kept, so the cause is unknown. [Two paths](bug-slow-apply-blamed-on-disk.md) can give that reason without a disk error.
 
 ## An earlier measurement
 
