@@ -29,4 +29,4 @@
   The first recheck of a lost body required disk space before it asked the peers, so one lost body blocked `remove` on nearly full disks
   (`lost-body-blocks-removal-of-full-disks`, from an independent tester, which was a model). It now needs space only if a peer returns the body.
   `TestLostBodyFailsTheVerificationOfANearlyFullReplicaOnlyIfAPeerHasIt` fails without that.
-- **Failed attempt:** the search read each segment into a buffer of its own, and a replica's memory peaked at 1.1 GB on 3 GiB of segments. It now reuses one of 1 MiB. One run then peaked at 664 MiB, against 109 MiB without a search. The rest is unexplained, and no test bounds it.
+- **Failed attempt:** the search read each segment into a buffer of its own, and a replica's memory peaked at 1.1 GB on 3 GiB of segments. It now reuses one of 1 MiB. One run then peaked at 664 MiB, against 109 MiB without a search. The rest was [garbage](bug-body-search-allocates-for-each-offset.md).

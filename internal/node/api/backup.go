@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/internal/node/backup"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -31,7 +32,14 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 			if sender.sentSequence, err = view.FindClaim(reference.ClaimID); err != nil {
 				return nil, err
 			}
-			return s.config.Bodies.GetBody(ctx, reference)
+			for {
+				if body, err = s.config.Bodies.GetBody(ctx, reference); !bodystore.IsSearchIncomplete(err) || ctx.Err() != nil {
+					return body, err
+				}
+				if err := sender.sendChunk(nil); err != nil { // Each step of the search counts as progress.
+					return nil, err
+				}
+			}
 		}
 		return backup.BuildReport(view), backup.Write(ctx, progressWriter{writer, sender}, s.config.Genesis, view, getBody)
 	})

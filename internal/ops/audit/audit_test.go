@@ -284,3 +284,23 @@ func TestEachDefectIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestIncompleteSearchForABodyIsNotAViolation(t *testing.T) {
+	var requestCount atomic.Int64
+	config := startMock(t, func(message proto.Message) error {
+		if _, ok := message.(*bcrv1.GetBodyResponse); !ok {
+			return nil
+		}
+		switch count := requestCount.Add(1); {
+		case count == 1:
+			return apierror.New(apierror.Unavailable, "the replica is shutting down")
+		case count <= 20:
+			return apierror.New(apierror.Unavailable, "%v", bodystore.ErrSearchIncomplete)
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Nanosecond
+	report, err := audit.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.GetViolations())
+}

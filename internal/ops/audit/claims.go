@@ -43,11 +43,38 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision,
 	})
 }
 
+// readBody waits for the replicas' search of their segments, which each request advances by one step. After a failure it asks
+// each replica directly, because the error of a.registry is that of its last attempt, which may have gone to a stopped one.
+func (a *auditor) readBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+	response, err := a.registry.GetBody(ctx, request)
+	if !apierror.IsRetryable(err) {
+		return response, err
+	}
+	for _, replicaURL := range a.config.Client.ReplicaURLs {
+		replica, replicaErr := a.newReplicaClient(replicaURL)
+		if replicaErr != nil {
+			continue
+		}
+		response, replicaErr = replica.GetBody(ctx, request)
+		for bodystore.IsSearchIncomplete(replicaErr) && ctx.Err() == nil {
+			response, replicaErr = replica.GetBody(ctx, request)
+		}
+		replica.Close()
+		if replicaErr == nil {
+			return response, nil
+		}
+		if bodystore.IsSearchIncomplete(err) {
+			err = replicaErr
+		}
+	}
+	return nil, err
+}
+
 // checkBody checks the members of a sealed claim against its signed root and its stored positions.
 func (a *auditor) checkBody(ctx context.Context, decision *bcrv1.Decision, stored *bcrv1.GetClaimResponse) error {
 	sealed := decision.GetSeal()
 	var members claim.Members
-	response, err := a.registry.GetBody(ctx, &bcrv1.GetBodyRequest{Consistency: requireIndex(decision), ClaimId: sealed.GetClaimId()})
+	response, err := a.readBody(ctx, &bcrv1.GetBodyRequest{Consistency: requireIndex(decision), ClaimId: sealed.GetClaimId()})
 	if err == nil {
 		members, err = bodystore.Decompress(response.GetBody())
 	}

@@ -55,11 +55,16 @@ func (a *auditor) findMembershipDifference(ctx context.Context, urls []string) e
 	return nil
 }
 
-// describeMembership returns "" for a replica that is unreachable or not ready, whose membership may be outdated.
-func (a *auditor) describeMembership(ctx context.Context, replicaURL string) string {
+// newReplicaClient returns a client that makes one attempt for each call, at replicaURL.
+func (a *auditor) newReplicaClient(replicaURL string) (*client.Client, error) {
 	config := a.config.Client
 	config.ReplicaURLs, config.RetryTimeout = []string{replicaURL}, time.Nanosecond
-	replica, err := client.New(config)
+	return client.New(config)
+}
+
+// describeMembership returns "" for a replica that is unreachable or not ready, whose membership may be outdated.
+func (a *auditor) describeMembership(ctx context.Context, replicaURL string) string {
+	replica, err := a.newReplicaClient(replicaURL)
 	if err != nil {
 		return ""
 	}

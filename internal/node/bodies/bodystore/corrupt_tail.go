@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -100,12 +101,17 @@ func (s *Store) FindCopy(claimID common.Hash, verify VerifyFunc) ([]byte, error)
 	switch {
 	case err == nil:
 		return body, nil
-	case readErr == nil && errors.Is(stepErr, ErrSearchIncomplete):
+	case errors.Is(stepErr, ErrSearchIncomplete):
 		return nil, stepErr
 	case readErr != nil || stepErr != nil:
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, cmp.Or(readErr, stepErr))
 	}
 	return nil, ErrNotFound
+}
+
+// IsSearchIncomplete reports whether err includes ErrSearchIncomplete. It compares the text, which alone survives an RPC.
+func IsSearchIncomplete(err error) bool {
+	return err != nil && strings.Contains(err.Error(), ErrSearchIncomplete.Error())
 }
 
 // advanceSearch returns the result of a step that began after the call. Concurrent calls share one.
@@ -144,8 +150,11 @@ func (s *Store) runSearchStep(previous map[segmentNumber]segmentContent, remaini
 		}
 	}
 	// The mutable and the failed segments need reads again and again, so they must not precede the others.
-	for _, version := range slices.Concat(closed, mutable, failed) {
+	for i, version := range slices.Concat(closed, mutable, failed) {
 		if remainingBytes <= 0 {
+			if i >= len(closed)+len(mutable) {
+				break // The remaining segments keep their readErr.
+			}
 			return contents, cmp.Or(err, ErrSearchIncomplete)
 		}
 		content, readBytes := s.searchSegment(version, previous[version.segment])
@@ -200,7 +209,8 @@ func (s *Store) searchSegment(version segmentVersion, previous segmentContent) (
 func (c *segmentContent) addCandidates(chunk []byte, start int64) {
 	reader := bytes.NewReader(chunk)
 	for offset := int64(0); offset+recordHeaderBytes <= reader.Size(); offset++ {
-		if chunk[offset+versionOffset] != formatVersion {
+		// readRecordHeader allocates, and one offset in 256 of a compressed body matches formatVersion.
+		if chunk[offset+versionOffset] != formatVersion || !hasValidChecksum(chunk[offset:]) {
 			continue
 		}
 		if header, err := readRecordHeader(reader, offset); err == nil {

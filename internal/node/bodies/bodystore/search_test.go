@@ -1,10 +1,14 @@
 package bodystore
 
 import (
+	"bytes"
 	"errors"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -56,4 +60,31 @@ func TestFindCopyReportsNoAbsenceUntilEverySegmentIsSearched(t *testing.T) {
 	for range 2 {
 		require.ErrorIs(t, store.findBody(25), ErrNotFound)
 	}
+}
+
+func TestReadErrorDoesNotHideThatTheSearchIsIncomplete(t *testing.T) {
+	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, "1.bodies") {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	store.search.stepBytes = 1
+	store.putRange(0, 25, 1)
+	for range 2 {
+		require.ErrorIs(t, store.findBody(25), ErrSearchIncomplete)
+	}
+	for range 2 {
+		require.ErrorIs(t, store.findBody(25), ErrUnreadable)
+		store.putRange(0, 1, 1) // The mutable segment then uses the whole step.
+		require.NoError(t, store.CheckSegments())
+	}
+}
+
+func TestSearchAllocatesNothingForAnOffsetWithoutAHeader(t *testing.T) {
+	const offsetCount = 1 << 16
+	chunk := bytes.Repeat([]byte{formatVersion}, offsetCount)
+	var content segmentContent
+	require.Less(t, testing.AllocsPerRun(1, func() { content.addCandidates(chunk, 0) }), float64(offsetCount/16))
+	require.Empty(t, content.candidates)
 }

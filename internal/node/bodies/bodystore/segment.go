@@ -19,7 +19,7 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// segmentNumber names an append-only file of records. Numbers start at 1 and are never reused.
+// segmentNumber names an append-only file of records. Numbers start at 1. One that the index has held is never reused.
 type segmentNumber uint32
 
 // location is a byte offset in a segment.
@@ -50,6 +50,10 @@ func appendRecord(buffer []byte, claimID common.Hash, body []byte, keepUntilInde
 	return append(append(buffer, encoded...), body...)
 }
 
+func hasValidChecksum(encodedHeader []byte) bool {
+	return binary.BigEndian.Uint32(encodedHeader) == crc32.Checksum(encodedHeader[4:recordHeaderBytes], checksumTable)
+}
+
 // readRecordHeader returns io.EOF at the end of the segment, also within a torn header.
 func readRecordHeader(segment io.ReaderAt, offset int64) (recordHeader, error) {
 	encoded := make([]byte, recordHeaderBytes)
@@ -65,7 +69,7 @@ func readRecordHeader(segment io.ReaderAt, offset int64) (recordHeader, error) {
 		claimID:        common.Hash(encoded[21:]),
 	}
 	switch {
-	case binary.BigEndian.Uint32(encoded) != crc32.Checksum(encoded[4:], checksumTable):
+	case !hasValidChecksum(encoded):
 		return header, fmt.Errorf("%w: header checksum mismatch at offset %d", ErrCorrupt, offset)
 	case encoded[4] != formatVersion:
 		return header, fmt.Errorf("body record has format version %d, expected %d", encoded[4], formatVersion)

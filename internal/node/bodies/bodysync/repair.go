@@ -39,6 +39,8 @@ var (
 	errNoMajority = errors.New("no majority")
 	// errPossibleCopy means that a connected replica may have a body, because of a read error or an incomplete search.
 	errPossibleCopy = fmt.Errorf("%w", errNoReachableCopy)
+	// errStoreNotOpen means that a connected replica is starting, and does not answer methodGet yet.
+	errStoreNotOpen = errors.New("its body store is not open yet")
 	// errNoCopy means that every replica lacks a body.
 	errNoCopy = fmt.Errorf("%w, and all are reachable", errNoReachableCopy)
 )
@@ -113,26 +115,58 @@ func (s *Syncer) fetchForRepair(ctx context.Context, reference Reference) ([]byt
 
 // fetchBody returns a body that matches the members root. Only if the indexes of a majority lack it, the replicas search their segments.
 func (s *Syncer) fetchBody(ctx context.Context, reference Reference, timeout time.Duration) ([]byte, error) {
-	body, err := s.askPeers(ctx, reference, timeout, []byte{indexOnlyPrefix})
-	if !errors.Is(err, errNoReachableCopy) {
+	peers := s.config.Transport.ListPeers()
+	body, lackingIDs, err := s.askPeers(ctx, peers, reference, timeout, []byte{indexOnlyPrefix})
+	if errors.Is(err, errNoReachableCopy) {
+		return s.searchReplicas(ctx, peers, reference, timeout)
+	}
+	if err == nil || ctx.Err() != nil || len(lackingIDs)+1 <= (len(peers)+1)/2 {
 		return body, err
 	}
+	// A connected peer has failed, so the search of the others cannot show an absence, and err remains the result. That peer
+	// may delay each call by timeout, so the search continues for as long.
+	for deadline := time.Now().Add(timeout); ; {
+		body, searchErr := s.searchReplicas(ctx, lackingIDs, reference, timeout)
+		switch {
+		case searchErr == nil:
+			return body, nil
+		case !errors.Is(searchErr, bodystore.ErrSearchIncomplete):
+			return nil, err
+		case ctx.Err() != nil || time.Now().After(deadline):
+			return nil, addIncompleteSearch(err, true)
+		}
+	}
+}
+
+// searchReplicas advances the search of this replica and of peers by one step. Its error includes
+// bodystore.ErrSearchIncomplete while one of them has a further step.
+func (s *Syncer) searchReplicas(ctx context.Context, peers []uint64, reference Reference, timeout time.Duration) ([]byte, error) {
 	body, localErr := s.findLastCopy(reference)
 	if localErr == nil {
 		return body, nil
 	}
-	body, err = s.askPeers(ctx, reference, timeout, nil)
+	body, _, err := s.askPeers(ctx, peers, reference, timeout, nil)
 	if errors.Is(err, errNoReachableCopy) && !errors.Is(err, errPossibleCopy) && errors.Is(localErr, errPossibleCopy) {
 		return nil, localErr
 	}
-	return body, err
+	return body, addIncompleteSearch(err, errors.Is(localErr, bodystore.ErrSearchIncomplete))
 }
 
-// askPeers asks the peers one at a time until one returns the body. Its errors assume that this replica lacks it.
-func (s *Syncer) askPeers(ctx context.Context, reference Reference, timeout time.Duration, requestPrefix []byte) ([]byte, error) {
-	peers := s.config.Transport.ListPeers()
-	lackingCount := 1 // It includes the replicas that have a read error or an incomplete search.
+// addIncompleteSearch makes a non-nil err include bodystore.ErrSearchIncomplete if isIncomplete.
+func addIncompleteSearch(err error, isIncomplete bool) error {
+	if err == nil || !isIncomplete || errors.Is(err, bodystore.ErrSearchIncomplete) {
+		return err
+	}
+	return fmt.Errorf("%w; %w", err, bodystore.ErrSearchIncomplete)
+}
+
+// askPeers asks peers one at a time until one returns the body. Its errors assume that this replica lacks it.
+// lackingIDs are the peers that answered without it, including those with a read error or an incomplete search.
+func (s *Syncer) askPeers(
+	ctx context.Context, peers []uint64, reference Reference, timeout time.Duration, requestPrefix []byte,
+) (body []byte, lackingIDs []uint64, err error) {
 	var failure, readErr error
+	isIncomplete := false
 	var disconnectedIDs []uint64
 	remaining := slices.Clone(peers)
 	rand.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
@@ -144,13 +178,16 @@ func (s *Syncer) askPeers(ctx context.Context, reference Reference, timeout time
 		switch {
 		case err == nil:
 			s.fetchedBodies.Inc()
-			return body, nil
+			return body, nil, nil
 		case apierror.ReasonOf(err) == apierror.NotFound:
-			lackingCount++
+			lackingIDs = append(lackingIDs, peerID)
 		case apierror.ReasonOf(err) == apierror.StorageFailure:
-			lackingCount, readErr = lackingCount+1, describeReadError(peerID, err)
+			lackingIDs, readErr = append(lackingIDs, peerID), describeReadError(peerID, err)
+		case bodystore.IsSearchIncomplete(err):
+			lackingIDs, readErr, isIncomplete = append(lackingIDs, peerID), cmp.Or(readErr, describeIncompleteSearch(peerID)), true
 		case apierror.ReasonOf(err) == apierror.Recovering:
-			lackingCount, readErr = lackingCount+1, cmp.Or(readErr, describeIncompleteSearch(peerID))
+			startingErr := fmt.Errorf("%w, but replica %d may have it: %w", errPossibleCopy, peerID, errStoreNotOpen)
+			lackingIDs, readErr = append(lackingIDs, peerID), cmp.Or(readErr, startingErr)
 		case ctx.Err() != nil || s.config.Transport.IsConnected(peerID, lanes.Body):
 			failure = err
 		default:
@@ -158,7 +195,7 @@ func (s *Syncer) askPeers(ctx context.Context, reference Reference, timeout time
 		}
 	}
 	slices.Sort(disconnectedIDs)
-	switch replicaCount := len(peers) + 1; {
+	switch lackingCount, replicaCount := len(lackingIDs)+1, len(peers)+1; {
 	case failure != nil:
 	case readErr != nil && lackingCount > replicaCount/2:
 		failure = readErr
@@ -169,7 +206,7 @@ func (s *Syncer) askPeers(ctx context.Context, reference Reference, timeout time
 	default:
 		failure = fmt.Errorf("%w: only %d of %d replicas are reachable, and replicas %v are not", errNoMajority, lackingCount, replicaCount, disconnectedIDs)
 	}
-	return nil, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, failure)
+	return nil, lackingIDs, fmt.Errorf("fetch the body of claim %s: %w", reference.ClaimID, addIncompleteSearch(failure, isIncomplete))
 }
 
 // findLastCopy searches this replica's segments.
