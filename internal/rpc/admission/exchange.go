@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -247,6 +248,11 @@ func (e *exchange) finishProcessing() {
 
 // Write implements http.ResponseWriter. Large data is charged until the client has received it.
 func (e *exchange) Write(data []byte) (written int, err error) {
+	// Connect writes a unary response at once. A prefix of it may be a valid message, and a proxy that speaks HTTP/1.0
+	// cannot detect a truncation without the length.
+	if e.Header().Get("Content-Type") == "application/proto" {
+		e.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	}
 	if len(data) > progressBytes {
 		e.memory.chargeAmount(len(data))
 		defer e.memory.chargeAmount(-len(data))

@@ -1,6 +1,8 @@
 package httpserver_test
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -24,4 +27,29 @@ func TestMisspelledJSONFieldIsRefused(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, recorder.Code)
 		require.Contains(t, recorder.Body.String(), "minbond")
 	}
+}
+
+// largeRegistry has a response that net/http sends in several chunks.
+type largeRegistry struct {
+	bcrv1connect.UnimplementedRegistryServiceHandler
+}
+
+func (largeRegistry) GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
+	return &bcrv1.GetRegistryResponse{RegistryId: strings.Repeat("a", 1<<20)}, nil
+}
+
+func TestBinaryUnaryResponseStatesItsLength(t *testing.T) {
+	_, handler := admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewRegistryServiceHandler(largeRegistry{}, httpserver.WithDefaults()))
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+bcrv1connect.RegistryServiceGetRegistryProcedure, http.NoBody)
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/proto")
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Greater(t, len(body), 1<<20)
+	require.EqualValues(t, len(body), response.ContentLength)
 }
