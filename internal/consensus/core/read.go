@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
@@ -24,6 +25,8 @@ type reads struct {
 	pending []*read // in order of creation, and therefore of index
 	rounds  rounds[*read]
 	poll    termPoll
+	// roundDuration is the time until the answer to the last round that got one.
+	roundDuration time.Duration
 }
 
 type read struct {
@@ -103,6 +106,9 @@ func (r *reads) handleReadReply(reply *pb.ReadReply) {
 	if r.core.stopIfDiverged(raftlog.EntryID{Term: reply.GetTerm(), Index: reply.GetIndex()}) {
 		return
 	}
+	if sentAt, found := r.rounds.findSentTime(reply.GetRoundId()); found {
+		r.roundDuration = r.core.environment.Now() - sentAt
+	}
 	for _, answered := range r.rounds.finishRound(reply.GetRoundId()) {
 		answered.index = reply.GetIndex()
 	}
@@ -115,8 +121,10 @@ func (r *reads) releaseReads() {
 }
 
 func (r *reads) expireReads(now time.Duration) {
-	if r.rounds.hasUnansweredRound(now - r.core.getProgressTimeout()) {
-		r.failReads(r.core.quorum.createNoQuorumError())
+	r.rounds.removeEmptyRounds(now - requestTimeout)
+	// A round through the leader takes twice as long as a poll.
+	if timeout := r.core.getProgressTimeout() + 2*r.roundDuration; r.rounds.hasUnansweredRound(now - timeout) {
+		r.failReads(r.createUnansweredError(timeout))
 	}
 	isExpired := func(pending *read) bool { return now-pending.createdAt >= requestTimeout }
 	if len(r.pending) > 0 && isExpired(r.pending[0]) {
@@ -124,8 +132,15 @@ func (r *reads) expireReads(now time.Duration) {
 	}
 }
 
+func (r *reads) createUnansweredError(timeout time.Duration) error {
+	if r.core.environment.Now() >= r.core.quorum.getDeadline() {
+		return r.core.quorum.createNoQuorumError()
+	}
+	return apierror.New(apierror.NoQuorum, "no leader with a quorum confirmed the read of replica %d within %v", r.core.config.ID, timeout.Round(10*time.Millisecond))
+}
+
 func (r *reads) failReads(cause error) {
-	r.rounds = rounds[*read]{}
+	r.rounds.removeReaders()
 	r.finishReads(func(*read) bool { return true }, cause)
 }
 

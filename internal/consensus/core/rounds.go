@@ -48,9 +48,32 @@ func (r *rounds[Reader]) getNextRoundTime() time.Duration {
 	}
 }
 
-// hasUnansweredRound reports whether a round that was sent before cutoff has no answer.
+// hasUnansweredRound reports whether a round with readers that was sent before cutoff has no answer.
 func (r *rounds[Reader]) hasUnansweredRound(cutoff time.Duration) bool {
-	return len(r.sent) > 0 && r.sent[0].sentAt < cutoff
+	index := slices.IndexFunc(r.sent, func(sent round[Reader]) bool { return len(sent.readers) > 0 })
+	return index >= 0 && r.sent[index].sentAt < cutoff
+}
+
+// findSentTime returns when round id was sent, if it has no answer yet.
+func (r *rounds[Reader]) findSentTime(id uint64) (sentAt time.Duration, found bool) {
+	index := slices.IndexFunc(r.sent, func(sent round[Reader]) bool { return sent.id == id })
+	if index < 0 {
+		return 0, false
+	}
+	return r.sent[index].sentAt, true
+}
+
+// removeReaders keeps the rounds, so that a late answer still shows how long one takes.
+func (r *rounds[Reader]) removeReaders() {
+	r.unsent = nil
+	for index := range r.sent {
+		r.sent[index].readers = nil
+	}
+}
+
+// removeEmptyRounds removes the rounds without readers that were sent before cutoff.
+func (r *rounds[Reader]) removeEmptyRounds(cutoff time.Duration) {
+	r.sent = slices.DeleteFunc(r.sent, func(sent round[Reader]) bool { return len(sent.readers) == 0 && sent.sentAt < cutoff })
 }
 
 func (r *rounds[Reader]) startRound(now time.Duration, id uint64) {

@@ -43,6 +43,27 @@ func TestClockRunsWhileAllReplicasAreDelayed(t *testing.T) {
 	}
 }
 
+func TestReadsAndRestartsSucceedWhileAllReplicasAreDelayed(t *testing.T) {
+	c := startCluster(t, 5)
+	for delay := 100 * time.Millisecond; delay <= 500*time.Millisecond; delay += 100 * time.Millisecond {
+		c.delayAllHosts(delay)
+		c.runFor(5 * time.Second)
+	}
+	require.Greater(t, c.measureClockRate(), 0.95)
+	for _, reader := range c.hosts {
+		c.requestRead(reader) // It may fail, and measures the round.
+		c.runFor(3 * time.Second)
+		for range 3 {
+			require.NoError(t, c.waitForAnswer(c.requestRead(reader)))
+		}
+	}
+	_, followers := c.getRoles()
+	c.delayAllHosts(200 * time.Millisecond)
+	c.runFor(5 * time.Second)
+	followers[0].restartWithDisk(followers[0].disk)
+	c.waitUntilReady(followers[0])
+}
+
 func TestDelayedClockStopsWithoutAcceptingQuorum(t *testing.T) {
 	const outage = 600 * time.Millisecond // It is shorter than the latency of a report.
 	for name, impair := range map[string]func(*host){

@@ -1,0 +1,10 @@
+# At a steady latency, ready replicas refused every read while the challenge clock ran
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `clock-runs-while-every-read-is-refused`.
+- **Symptom:** with 400 ms between replicas, every linearizable read got `NO_QUORUM`. `bcr refute` failed, and with sweep threshold 0 a false claim became `FINAL`. With 200 ms a restarted follower never became ready.
+- **Cause:** a read failed once its round was 750 ms old, whatever the latency. The clock's deadline had been raised for such a latency, and this one had not.
+- **Fix:** the timeout grows by twice the duration of the last answered round. A round is kept after its readers have failed, so that a late answer is measured too.
+- **Test:** `TestReadsAndRestartsSucceedWhileAllReplicasAreDelayed`.
+- **Cost:** after a sudden rise of the latency, a replica's reads still fail until the first late answer, and clients retry them.
+- **Rejected:** doubling the timeout after each failure. A replica that gets no answer at all would then hold each read for 5 s.
