@@ -8,7 +8,7 @@
   reach its own, appends those, and is a witness again. A distinct gap in the record numbers lets a later start find the kept entries too.
 - **Test:** `TestLogsWithDamagedOlderRecordsAreRefilledFromAnIntactOne`, in which only the damaged logs have the last acknowledged entry. It fails without the fix.
 - **Cost:** none in normal operation.
-- **Limit:** a lost record that no intact log has as committed may have held the only copy of an entry, so that log stays empty.
+- **Limit:** a lost record that [no intact log has](bug-three-logs-damaged-near-end-stop-cluster.md) may have held the only copy of an entry, so that log stays empty.
 - **Failed attempt:** five short runs at first reused the segments with the kept entries (`short-runs-delete-kept-log-suffix`). They now stay until the
   log is whole (`TestSuffixOutlastsRestartsUntilTheLogIsComplete`).
 - **Rejected:** treating the damage as a compaction. The lost record may hold a membership change, without which the log would name the wrong voters.

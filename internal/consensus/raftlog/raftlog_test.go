@@ -113,13 +113,31 @@ func TestCrashLeavesLastWrittenOrNextRecord(t *testing.T) {
 	})
 }
 
+func TestDamagedHeaderIsRepairedExactlyOrDetected(t *testing.T) {
+	disk := vfs.NewMem()
+	writeRecords(t, disk, 4, 10)
+	intact, _ := openLog(t, disk)
+	data, err := disk.UnsafeGetFileDataBuffer(firstSegmentPath)
+	require.NoError(t, err)
+	for offset := range headerBytes {
+		data[offset] ^= 1
+		log, _ := openLog(t, disk)
+		require.Equal(t, copyContent(intact), copyContent(log), "offset %d", offset)
+		require.False(t, log.TailUncertain, "offset %d", offset)
+		data[headerBytes] ^= 2 // The first frame's marker no longer confirms the header.
+		log, _ = openLog(t, disk)
+		require.False(t, log.Complete, "offset %d", offset)
+		data[offset], data[headerBytes] = data[offset]^1, data[headerBytes]^2
+	}
+}
+
 func TestDamageToAnyByteIsDetectedOrDropsOnlyLastRecord(t *testing.T) {
 	disk := vfs.NewMem()
 	writeRecords(t, disk, 4, 10)
 	data, err := disk.UnsafeGetFileDataBuffer(firstSegmentPath)
 	require.NoError(t, err)
 	lastFrameOffset := len(data) - (len(data)-headerBytes)/4
-	for offset := range data {
+	for offset := headerBytes; offset < len(data); offset++ {
 		data[offset] ^= 1
 		log, _ := openLog(t, disk)
 		require.Equal(t, offset >= lastFrameOffset, log.Complete, "offset %d", offset)

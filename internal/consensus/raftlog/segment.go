@@ -46,9 +46,32 @@ func encodeTerminator(frameMarker marker) []byte {
 	return binary.LittleEndian.AppendUint64(nil, ^binary.LittleEndian.Uint64(frameMarker[:]))
 }
 
-func encodeHeader(frameMarker marker) []byte {
-	header := append(binary.LittleEndian.AppendUint32(nil, formatVersion), frameMarker[:]...)
+func encodeHeader(version uint32, frameMarker marker) []byte {
+	header := append(binary.LittleEndian.AppendUint32(nil, version), frameMarker[:]...)
 	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+}
+
+// readHeader returns the header of a segment, or nil if it is lost. The first frame repeats the marker, so one damaged field
+// follows from the other two.
+func readHeader(data []byte) []byte {
+	stored := data[:headerBytes]
+	version := binary.LittleEndian.Uint32(stored)
+	if bytes.Equal(stored, encodeHeader(version, marker(stored[4:]))) {
+		return stored
+	}
+	if len(data) < headerBytes+markerBytes {
+		return nil
+	}
+	repeated := marker(data[headerBytes:])
+	for candidate := uint32(oldestFormatVersion); candidate <= formatVersion; candidate++ {
+		if header := encodeHeader(candidate, repeated); bytes.HasSuffix(stored, header[headerBytes-4:]) {
+			return header
+		}
+	}
+	if marker(stored[4:]) == repeated && version >= oldestFormatVersion && version <= formatVersion {
+		return encodeHeader(version, repeated)
+	}
+	return nil
 }
 
 // encodeFrame overwrites buffer with the frame of record.
@@ -70,14 +93,15 @@ func decodeSegment(data []byte) ([]*pb.Record, error) {
 	if len(data) <= headerBytes {
 		return nil, errNoFrame // The header is durable before any frame is written, so only such a file has a torn one.
 	}
-	if binary.LittleEndian.Uint32(data[headerBytes-4:]) != crc32.Checksum(data[:headerBytes-4], castagnoli) {
+	header := readHeader(data)
+	if header == nil {
 		return nil, errTailLost
 	}
-	version := binary.LittleEndian.Uint32(data)
+	version := binary.LittleEndian.Uint32(header)
 	if version < oldestFormatVersion || version > formatVersion {
 		return nil, fmt.Errorf("segment has format version %d, expected %d to %d", version, oldestFormatVersion, formatVersion)
 	}
-	frameMarker, rest := data[4:4+markerBytes], data[headerBytes:]
+	frameMarker, rest := header[4:4+markerBytes], data[headerBytes:]
 	var records []*pb.Record
 	damagedCount := 0 // of the frames after the last intact one
 	for {

@@ -18,19 +18,31 @@ type Suffix struct {
 // GetRefillIndex returns the lowest commit index with which RestoreSuffix accepts s.
 func (s *Suffix) GetRefillIndex() uint64 { return s.Last.Index + 1 - max(uint64(len(s.entries)), 1) }
 
+// CanExtend reports whether a log that ends at last has every entry before s, committed or not. Logs that have entries of one
+// term agree up to the lower of their indexes.
+func (s *Suffix) CanExtend(last EntryID) bool {
+	if len(s.entries) == 0 {
+		return last.Term == s.Last.Term && last.Index >= s.Last.Index
+	}
+	return last.Term == s.entries[0].GetTerm() && last.Index+1 >= s.entries[0].GetIndex()
+}
+
 // TakeSuffix returns the suffix that Open has found, once, or nil.
 func (l *Log) TakeSuffix() (suffix *Suffix) {
 	suffix, l.suffix = l.suffix, nil
 	return suffix
 }
 
-// RestoreSuffix makes the log Complete again if its committed entries reach suffix, and reports whether they do. The log then has
-// each entry of the damaged one that is or can become committed: no entry after one that differs from a committed entry can.
+// RestoreSuffix makes the log Complete again if its committed entries reach suffix, or suffix can extend it, and reports whether it
+// did. The log then has each entry of the damaged one that is or can become committed: no entry after
+// one that differs from a committed entry can.
 func (l *Log) RestoreSuffix(suffix *Suffix) bool {
-	if l.Epoch != suffix.Epoch || l.CommitIndex < suffix.GetRefillIndex() {
+	switch isReached := l.CommitIndex >= suffix.GetRefillIndex(); {
+	case l.Epoch != suffix.Epoch || !isReached && !suffix.CanExtend(l.GetLast()):
 		return false
-	}
-	if l.CommitIndex < suffix.Last.Index {
+	case !isReached:
+		l.Append(suffix.entries)
+	case l.CommitIndex < suffix.Last.Index:
 		if rest := suffix.entries[l.CommitIndex-suffix.GetRefillIndex():]; l.Contains(IdentifyEntry(rest[0])) {
 			l.Append(rest)
 		}

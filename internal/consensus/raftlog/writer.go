@@ -145,7 +145,7 @@ func (w *Writer) createSegment(next segment) error {
 		return err
 	}
 	w.file, w.frameBytes, w.segments = file, 0, append(w.segments, next)
-	return writeDurably(file, encodeHeader(w.marker))
+	return writeDurably(file, encodeHeader(formatVersion, w.marker))
 }
 
 // reuseSegment makes the oldest spare the segment next. The new marker hides the file's old frames, and is durable
@@ -157,7 +157,7 @@ func (w *Writer) reuseSegment(next segment) error {
 		return err
 	}
 	if _, err = file.WriteAt(encodeTerminator(w.marker), headerBytes); err == nil {
-		err = writeDurably(file, encodeHeader(w.marker))
+		err = writeDurably(file, encodeHeader(formatVersion, w.marker))
 	}
 	if err == nil {
 		err = w.config.FS.Rename(sparePath, w.getPath(next))

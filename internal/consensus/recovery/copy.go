@@ -109,7 +109,8 @@ func (p *Procedure) continueCopy() {
 		p.description += "; the link is slow or loses messages"
 	}
 	p.copy.request = &pb.Fetch{
-		Nonce: p.host.CreateID(), After: after.ToProto(), BatchCount: p.copy.batchCount, IncludeUncommitted: p.phase == phaseCopyingFloor,
+		Nonce: p.host.CreateID(), After: after.ToProto(), BatchCount: p.copy.batchCount,
+		IncludeUncommitted: p.phase == phaseCopyingFloor || p.refillsUncommitted,
 	}
 	p.copy.sentAt = p.host.Now()
 	p.host.SendFetch(p.copy.source, p.copy.request)

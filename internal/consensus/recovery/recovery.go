@@ -20,6 +20,7 @@
 //
 // A log that has lost an older record is no witness either. It copies the committed entries of any intact log until they reach its
 // own later ones, which makes it whole again. While that is possible, it does not count as a voter that has replied.
+// If they end earlier, it copies the uncommitted entries of a log whose last term is that of its own first entry.
 //
 // A replica whose log may have lost entries that no witness has must also allow for an old disk among them. Unless every voter has replied,
 // it needs one more witness, or enough that have finished their own recovery.
@@ -145,6 +146,8 @@ type attempt struct {
 	copy              copyState
 	// isRefilling reports that the copy is for refillLog, and so does not rest on enough witnesses.
 	isRefilling bool
+	// refillsUncommitted reports that the source of that copy has no further committed entry.
+	refillsUncommitted bool
 	// needsGenesisConfirmation is true while a rebuild waits only for ConfirmGenesisFile.
 	needsGenesisConfirmation bool
 	// needsLogEpochConfirmation is true while a snapshot waits only for ConfirmLogEpoch.

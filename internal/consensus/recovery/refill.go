@@ -67,9 +67,11 @@ func (p *Procedure) refillLog() {
 		p.startAttempt()
 		return
 	}
-	sources := p.selectSources().excludeReplies(func(reply *pb.ProbeReply) bool { return reply.GetCommitIndex() <= p.log.CommitIndex })
+	sources := p.selectSources().excludeReplies(func(reply *pb.ProbeReply) bool {
+		return reply.GetCommitIndex() <= p.log.CommitIndex && !p.suffix.CanExtend(getLast(reply))
+	})
 	if source := sources.findCopySource(p.failureCounts); source != 0 {
-		p.isRefilling = true
+		p.isRefilling, p.refillsUncommitted = true, sources[source].GetCommitIndex() <= p.log.CommitIndex
 		p.startCopy(phaseCopyingCommitted, source)
 	}
 }

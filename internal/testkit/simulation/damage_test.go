@@ -25,7 +25,7 @@ func (h *host) damageLastRecord() {
 	h.damageRecord(slices.Max(names), bytes.LastIndex)
 }
 
-// damageRecord flips a bit in the frame of a segment whose marker findMarker selects.
+// damageRecord flips a bit in the frame of a segment whose marker findMarker selects, or destroys the header if it selects that.
 func (h *host) damageRecord(segmentName string, findMarker func(data, marker []byte) int) {
 	t := h.cluster.t
 	file, err := h.disk.log.OpenReadWrite("/log/"+segmentName, vfs.WriteCategoryUnspecified)
@@ -33,7 +33,11 @@ func (h *host) damageRecord(segmentName string, findMarker func(data, marker []b
 	data, err := io.ReadAll(file)
 	require.NoError(t, err)
 	marker := data[4:12]
-	data[findMarker(data, marker)+len(marker)] ^= 1
+	offset := findMarker(data, marker)
+	data[offset+len(marker)] ^= 1
+	if offset == 4 {
+		marker[0] ^= 1 // A header with only one damaged field is repaired.
+	}
 	_, err = file.WriteAt(data, 0)
 	require.NoError(t, err)
 	require.NoError(t, file.Sync())

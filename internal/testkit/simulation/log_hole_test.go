@@ -53,6 +53,39 @@ func TestLogsWithDamagedOlderRecordsAreRefilledFromAnIntactOne(t *testing.T) {
 	}
 }
 
+func TestLogsThatLostARecordNearTheirEndAreRefilledWithUncommittedEntries(t *testing.T) {
+	findLastButOne := func(data, marker []byte) int { return bytes.LastIndex(data[:bytes.LastIndex(data, marker)], marker) }
+	for _, lastWriteCount := range []int{0, 1} {
+		c := startCluster(t, 5)
+		c.runFor(3 * time.Second)
+		leader, followers := c.getRoles()
+		damaged := []*host{leader, followers[0], followers[1]}
+		c.intercept = func(sent envelope) bool { return sent.to == leader.id && sent.message.GetRaft() != nil }
+		index := uint64(leader.getStatus().CommitIndex)
+		c.runFor(300 * time.Millisecond) // Every log gets the ticks, and none of them commits.
+		c.partitionNetwork(damaged...)
+		for range lastWriteCount {
+			c.proposeTransfer(leader)
+			c.runFor(10 * time.Millisecond)
+		}
+		for _, stopped := range c.hosts {
+			stopped.cutPower()
+		}
+		c.healNetwork()
+		c.intercept = nil
+		for _, target := range damaged {
+			names, err := target.disk.log.List("/log")
+			require.NoError(t, err)
+			target.damageRecord(slices.Max(names), findLastButOne)
+			log, _ := target.openLog()
+			require.False(t, log.Complete)
+			require.Greater(t, log.TakeSuffix().GetRefillIndex(), index)
+		}
+		c.startHosts()
+		require.Greater(t, c.requireWrite(followers[2]), index)
+	}
+}
+
 // writeThroughThreeOfFive commits entryCount entries that only holders have, and cuts the power of every host. oldDisk is an earlier one of holders[0].
 func writeThroughThreeOfFive(t *testing.T, entryCount int) (c *cluster, holders []*host, oldDisk disk, index uint64) {
 	c = startCluster(t, 5)
@@ -91,7 +124,7 @@ func TestDamagedOlderRecordBesideAnOldDiskLosesNoEntry(t *testing.T) {
 }
 
 func TestLogThatCannotBeRefilledWaitsForEveryVoterIfItWasTheNewest(t *testing.T) {
-	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 40) // They fill more than one segment.
+	c, holders, oldDisk, index := writeThroughThreeOfFive(t, 80) // They fill more than one segment.
 	holders[0].disk = oldDisk
 	holders[1].damageOlderRecord()
 	c.startHostsExcept(holders[2])
