@@ -67,3 +67,16 @@
 - **Fix:** a recovery that waits for replies counts, and no error does while bodies are being stored.
 - **Tests:** `TestCheckLogFailsWhileRecoveryWaitsForVoters` and `TestFailedBodyWriteCountsAsBlockedOnlyIfNoOtherSucceeded`. Both fail without the fix.
 - **Cost:** none known.
+
+## Snapshots that keep failing, and a copy of bodies that waits for the log
+
+- **Found by:** a reading of the code, and then reproduced on real processes.
+- **Reproductions:** `add-hangs-on-failing-snapshots` and `add-hangs-in-wait-for-log`.
+- **Symptom:** `add` was silent after 120 s and 239 snapshots that a proxy had cut short. It was also silent after 150 s if the member restarted during its copy of
+  the bodies, and then reached one voter of three.
+- **Cause:** only a lack of space counted as a failure of snapshots. The copy of bodies waited for the log without a limit, and the call that waited for it never returned.
+- **Fix:** three consecutive failed snapshots count as a blocked log, until one succeeds or lasts over twice as long as each of them. `WaitForLog` fails while the log
+  is blocked, and that counts as a blocked copy. The two reproductions now end 47 and 49 s after the fault, and name it.
+- **Tests:** `TestCheckLogFailsWhileSnapshotsKeepFailing`, `TestWaitForLogFailsWhileRecoveryLacksReplies` and `TestCopyThatWaitsForABlockedLogCountsAsBlocked`. Each fails without the fix.
+- **Cost:** after three long snapshots have failed, `add` can end during a fourth that would succeed. The copy continues, and a later `add` finishes the change.
+- **Failed attempts:** none.

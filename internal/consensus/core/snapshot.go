@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,6 +27,16 @@ type Snapshot interface {
 // errReplayFailed marks a failure after the state was replaced, from which only Reopen continues.
 var errReplayFailed = errors.New("apply the entries that follow the snapshot")
 
+// maxSnapshotFailures is the number of consecutive failed attempts from which the log counts as blocked.
+const maxSnapshotFailures = 3
+
+// snapshotFailures describes the consecutive failed attempts to install a snapshot.
+type snapshotFailures struct {
+	count int
+	// maxDuration is the longest time that one of them was in transit.
+	maxDuration time.Duration
+}
+
 // installation tracks the replacement of the state by a snapshot.
 type installation struct {
 	core *Core
@@ -33,6 +44,10 @@ type installation struct {
 	snapshot Snapshot // nil unless one is in transit
 	// err is the failure of the last attempt, until an attempt succeeds or the replica recovers without one.
 	err error
+	// failures is reset together with err.
+	failures snapshotFailures
+	// startedAt is when the transfer of snapshot began.
+	startedAt time.Duration
 }
 
 func (i *installation) describeProgress() (suffix string) {
@@ -51,6 +66,31 @@ func (i *installation) getSpaceError() error {
 		return nil
 	}
 	return i.err
+}
+
+// getRepeatedFailure returns an error after maxSnapshotFailures, unless the snapshot in transit has lasted over twice as long as each of them.
+func (i *installation) getRepeatedFailure() error {
+	if i.failures.count < maxSnapshotFailures || i.getTransitDuration() > 2*i.failures.maxDuration {
+		return nil
+	}
+	return fmt.Errorf("%d consecutive snapshots failed: %w", i.failures.count, i.err)
+}
+
+func (i *installation) getTransitDuration() time.Duration {
+	if i.snapshot == nil {
+		return 0
+	}
+	return i.core.environment.Now() - i.startedAt
+}
+
+// recordResult ends an attempt. A nil err also clears the earlier failures.
+func (i *installation) recordResult(err error) {
+	if err == nil {
+		i.failures = snapshotFailures{}
+	} else {
+		i.failures = snapshotFailures{i.failures.count + 1, max(i.failures.maxDuration, i.getTransitDuration())}
+	}
+	i.snapshot, i.err = nil, err
 }
 
 // ReadCommitted returns a batch of the committed entries after afterIndex, for a snapshot that this replica serves.
@@ -81,7 +121,7 @@ func (i *installation) installSnapshot(source uint64, done func(error)) {
 		if err != nil && (i.err == nil || i.snapshot != nil) { // logProgress repeats a refusal.
 			i.core.config.Logger.Warn("could not install a snapshot", "source", source, "error", err)
 		}
-		i.snapshot, i.err = nil, err
+		i.recordResult(err)
 		done(err)
 	}
 	var snapshot Snapshot
@@ -103,7 +143,7 @@ func (i *installation) installSnapshot(source uint64, done func(error)) {
 }
 
 func (i *installation) startRestore(snapshot Snapshot, done func(error)) {
-	i.snapshot = snapshot
+	i.snapshot, i.startedAt = snapshot, i.core.environment.Now()
 	i.core.state.startJob(func() error {
 		defer snapshot.Close()
 		if err := i.core.config.StateMachine.RestoreSnapshot(snapshot); err != nil {

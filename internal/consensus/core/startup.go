@@ -147,7 +147,7 @@ func (s *startup) catchUp() {
 			s.retryAt = s.core.environment.Now() + retryInterval
 		} else if node == s.core.node {
 			s.core.config.Logger.Info("recovered", "applied_index", s.core.state.applied.Index, "term", s.core.log.Term)
-			s.isRecovered, s.core.installation.err = true, nil
+			s.isRecovered, s.core.installation.err, s.core.installation.failures = true, nil, snapshotFailures{}
 		}
 	}
 	copyBodies := func(_ any, err error) {

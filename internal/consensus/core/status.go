@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -43,6 +44,8 @@ type Status struct {
 	Refusal error
 	// snapshotSpaceErr is set while the disk is too small for a snapshot. Refusal then includes its text.
 	snapshotSpaceErr error
+	// repeatedSnapshotErr is set while snapshots keep failing for any reason.
+	repeatedSnapshotErr error
 	// isWaitingForReplies reports that recovery lacks the replies of other replicas.
 	isWaitingForReplies bool
 }
@@ -64,11 +67,12 @@ func (c *Core) GetStatus() Status {
 		Refusal:      c.getRefusal(),
 
 		snapshotSpaceErr:    c.installation.getSpaceError(),
+		repeatedSnapshotErr: c.installation.getRepeatedFailure(),
 		isWaitingForReplies: c.startup.recovery != nil && c.startup.recovery.IsWaitingForReplies(),
 	}
 }
 
-// CheckLog returns an error if the replica cannot store the log or a snapshot, lacks replies for its recovery, or runs Raft without a leader.
+// CheckLog returns an error if the replica cannot store the log or obtain a snapshot, lacks replies for its recovery, or runs Raft without a leader.
 // Raft does not run during recovery or the copy of a snapshot, which need no leader.
 func (s Status) CheckLog() error {
 	switch {
@@ -77,7 +81,7 @@ func (s Status) CheckLog() error {
 	case s.LeaderID == raft.None && s.Role != bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING:
 		return apierror.New(apierror.NoQuorum, "no leader reaches replica %d", s.ID)
 	default:
-		return s.snapshotSpaceErr
+		return cmp.Or(s.snapshotSpaceErr, s.repeatedSnapshotErr)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -30,9 +31,18 @@ func (r *Replica) WaitApplied(ctx context.Context, index statemachine.CommitInde
 }
 
 // WaitForLog returns once the replica is not catching up on the log. Bulk downloads call it before each request: their
-// connections would otherwise take so much of a slow link that the replica needs another snapshot.
+// connections would otherwise take so much of a slow link that the replica needs another snapshot. It returns the error of
+// Status.CheckLog instead of waiting for a log that is blocked.
 func (r *Replica) WaitForLog(ctx context.Context) error {
-	return r.waitForStatus(ctx, func(status Status) bool { return !status.CopyingLog })
+	var logErr error
+	waitErr := r.waitForStatus(ctx, func(status Status) bool {
+		if !status.CopyingLog {
+			return true
+		}
+		logErr = status.CheckLog()
+		return logErr != nil
+	})
+	return cmp.Or(waitErr, logErr)
 }
 
 // CancelOnRefusal returns a copy of ctx that ends once the replica refuses requests, with that refusal as its cause.
@@ -102,6 +112,7 @@ func (r *Replica) storeStatus(status Status) {
 type statusSummary struct {
 	counters                  [6]uint64
 	isRecovered, isCopyingLog bool
+	isLogBlocked              bool
 	refusal                   string
 }
 
@@ -110,6 +121,7 @@ func summarizeStatus(status Status) statusSummary {
 		counters:     [...]uint64{status.LeaderID, status.Term, uint64(status.CommitIndex), uint64(status.AppliedIndex), status.LogBytes, uint64(status.Role)},
 		isRecovered:  status.Recovered,
 		isCopyingLog: status.CopyingLog,
+		isLogBlocked: status.CopyingLog && status.CheckLog() != nil,
 	}
 	if status.Refusal != nil {
 		summary.refusal = status.Refusal.Error()

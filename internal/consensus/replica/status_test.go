@@ -18,3 +18,16 @@ func TestReplicaIsNotReadyWhileItsEventLoopIsBlocked(t *testing.T) {
 	unblock()
 	cluster.requireSuccess(func() error { return single.GetStatus().Refusal })
 }
+
+func TestWaitForLogFailsWhileRecoveryLacksReplies(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.replicas[2].stop()
+	cluster.replicas[3].stop()
+	cluster.startReplica(3)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, cluster.replicas[3].WaitForLog(ctx), "replica 3 is recovering")
+
+	cluster.startReplica(2)
+	cluster.requireSuccess(func() error { return cluster.replicas[3].WaitForLog(t.Context()) })
+}

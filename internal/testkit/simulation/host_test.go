@@ -39,6 +39,7 @@ type host struct {
 	isGenesisUnverified bool
 
 	failsSnapshots        bool // as a source
+	truncatesSnapshots    bool // as a receiver
 	receivedSnapshotCount int
 
 	// sendDelay is added to every message that the host sends.

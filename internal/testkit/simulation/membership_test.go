@@ -267,3 +267,27 @@ func TestCheckLogFailsWhileRecoveryWaitsForVoters(t *testing.T) {
 	c.runFor(time.Second)
 	require.ErrorContains(t, c.hosts[0].getStatus().CheckLog(), "needs replies from 2 other voters")
 }
+
+func TestCheckLogFailsWhileSnapshotsKeepFailing(t *testing.T) {
+	c := startCluster(t, 3)
+	_, followers := c.getRoles()
+	receiver := followers[0]
+	c.partitionNetwork(receiver)
+	c.runFor(15 * time.Second) // The log is compacted.
+	receiver.truncatesSnapshots = true
+	c.healNetwork()
+	c.waitUntil("the second snapshot is opened", func() bool { return receiver.receivedSnapshotCount == 2 })
+	require.NoError(t, receiver.getStatus().CheckLog())
+	c.waitUntil("the fourth snapshot is opened", func() bool { return receiver.receivedSnapshotCount == 4 })
+	require.ErrorContains(t, receiver.getStatus().CheckLog(), "3 consecutive snapshots failed")
+
+	c.waitUntil("the fifth snapshot is opened", func() bool { return receiver.receivedSnapshotCount == 5 })
+	receiver.truncatesSnapshots = false
+	c.waitUntil("the sixth snapshot is opened", func() bool { return receiver.receivedSnapshotCount == 6 })
+	receiver.applyStalledUntil = c.now + 2*time.Second
+	c.runFor(time.Second)
+	require.False(t, receiver.hasStartedRaft())
+	require.NoError(t, receiver.getStatus().CheckLog(), "this snapshot has outlasted the failed ones")
+	c.waitUntilReady(receiver)
+	require.NoError(t, receiver.getStatus().CheckLog())
+}

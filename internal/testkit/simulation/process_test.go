@@ -119,7 +119,7 @@ func (p *process) OpenSnapshot(sourceID, minIndex uint64) (core.Snapshot, error)
 	}
 	snapshot := &snapshotStream{source: source, receiver: p.host, receivedIndex: uint64(source.status.AppliedIndex)}
 	err := source.store.WriteSnapshot(snapshot)
-	if c.drawChance(5 * c.lossProbability) {
+	if c.drawChance(5*c.lossProbability) || p.host.truncatesSnapshots {
 		snapshot.Truncate(snapshot.Len() / 2)
 	}
 	c.snapshotCount++

@@ -21,7 +21,7 @@ const (
 
 // isCopyBlocked reports whether repeating the copy that failed with err cannot finish it, until a replica or a disk recovers.
 func isCopyBlocked(err error) bool {
-	return errors.Is(err, errNoSpace) || errors.Is(err, errWriteFailed) || errors.Is(err, errNoMajority) ||
+	return errors.Is(err, errNoSpace) || errors.Is(err, errWriteFailed) || errors.Is(err, errNoMajority) || errors.Is(err, errLogBlocked) ||
 		errors.Is(err, errNoReachableCopy) && !errors.Is(err, bodystore.ErrSearchIncomplete) && !errors.Is(err, errStoreNotOpen)
 }
 

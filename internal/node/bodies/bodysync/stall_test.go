@@ -112,3 +112,13 @@ func TestFailedBodyWriteCountsAsBlockedOnlyIfNoOtherSucceeded(t *testing.T) {
 	require.Error(t, err)
 	require.NotEqual(t, blockedReason, apierror.ReasonOf(err))
 }
+
+func TestCopyThatWaitsForABlockedLogCountsAsBlocked(t *testing.T) {
+	cluster := newCluster(t)
+	cluster.sealClaim(2, 3)
+	logErr := errors.New("no leader")
+	cluster.replicas[1].config.WaitForLog = func(context.Context) error { return logErr }
+	_, err := cluster.replicas[1].handleComplete(t.Context(), 2, make([]byte, 8))
+	require.ErrorIs(t, err, logErr)
+	require.Equal(t, blockedReason, apierror.ReasonOf(err))
+}
