@@ -80,3 +80,14 @@
 - **Tests:** `TestCheckLogFailsWhileSnapshotsKeepFailing`, `TestWaitForLogFailsWhileRecoveryLacksReplies` and `TestCopyThatWaitsForABlockedLogCountsAsBlocked`. Each fails without the fix.
 - **Cost:** after three long snapshots have failed, `add` can end during a fourth that would succeed. The copy continues, and a later `add` finishes the change.
 - **Failed attempts:** none.
+
+## A log whose fetches all time out
+
+- **Found by:** a run of `add-ends-during-slow-copy` at 200 kbit/s.
+- **Symptom:** `add` was silent after 700 s, while the member kept asking for the first entries of the log.
+- **Cause:** a recovery that copies the log never counted as stalled.
+- **Fix:** it counts once a fetch has expired after the longest timeout, 64 s, and until one is answered. `add` then ended after 177 s, and named the slow link.
+  The member still [cannot join](bug-replica-cannot-join-on-very-slow-link.md).
+- **Test:** `TestCheckLogFailsOnceTheLongestFetchHasTimedOut`, which fails without the fix.
+- **Cost:** none known.
+- **Failed attempts:** none.

@@ -59,7 +59,7 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 	if request == nil || from != p.copy.source || reply.GetNonce() != request.GetNonce() {
 		return
 	}
-	p.copy.request = nil
+	p.copy.request, p.isFetchStalled = nil, false
 	elapsed := p.host.Now() - p.copy.sentAt
 	p.fetchTimeout = min(max(2*elapsed, p.fetchTimeout/2, fetchTimeout), maxFetchTimeout)
 	if elapsed > fetchTimeout/2 {

@@ -120,6 +120,8 @@ type Procedure struct {
 	// failureCounts holds the number of failed copies from each replica.
 	failureCounts map[uint64]int
 	fetchTimeout  time.Duration
+	// isFetchStalled reports that no fetch was answered since one expired after maxFetchTimeout.
+	isFetchStalled bool
 	// suffix is nil unless the log has lost an older record, and has not been refilled.
 	suffix *raftlog.Suffix
 	// isGenesisConfirmed is set by ConfirmGenesisFile.
@@ -170,9 +172,9 @@ func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 // IsDone reports whether Raft may start once the log is durable.
 func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 
-// IsWaitingForReplies reports whether the procedure needs other replicas' replies before it can copy anything.
+// IsWaitingForReplies reports whether the procedure needs other replicas' replies before it can copy anything, or its fetches get none.
 func (p *Procedure) IsWaitingForReplies() bool {
-	return p.phase == phaseProbing || p.phase == phaseAwaitingFence || p.phase == phaseFencing
+	return p.phase == phaseProbing || p.phase == phaseAwaitingFence || p.phase == phaseFencing || p.isFetchStalled && p.copy.request != nil
 }
 
 // HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
@@ -210,6 +212,7 @@ func (p *Procedure) HandleTimer() {
 		}
 	case phaseCopyingCommitted, phaseCopyingFloor:
 		if p.copy.request != nil && p.host.Now()-p.copy.sentAt >= p.fetchTimeout {
+			p.isFetchStalled = p.fetchTimeout == maxFetchTimeout
 			p.fetchTimeout = min(2*p.fetchTimeout, maxFetchTimeout)
 			p.abandonSource(p.copy.source)
 		}

@@ -291,3 +291,19 @@ func TestCheckLogFailsWhileSnapshotsKeepFailing(t *testing.T) {
 	c.waitUntilReady(receiver)
 	require.NoError(t, receiver.getStatus().CheckLog())
 }
+
+func TestCheckLogFailsOnceTheLongestFetchHasTimedOut(t *testing.T) {
+	c := startCluster(t, 3)
+	receiver := c.hosts[0]
+	c.intercept = func(sent envelope) bool { return sent.message.GetFetchReply() != nil }
+	receiver.restartWithDisk(newDisk())
+	c.runFor(100 * time.Second)
+	require.NoError(t, receiver.getStatus().CheckLog(), "the reply to the longest fetch may still arrive")
+	c.runFor(50 * time.Second)
+	require.ErrorContains(t, receiver.getStatus().CheckLog(), "the link is slow or loses messages")
+
+	c.intercept = nil
+	c.runFor(70 * time.Second)
+	c.waitUntilReady(receiver)
+	require.NoError(t, receiver.getStatus().CheckLog())
+}
