@@ -89,5 +89,5 @@
 - **Fix:** it counts once a fetch has expired after the longest timeout, 64 s, and until one is answered. `add` then ended after 177 s, and named the slow link.
   The member still [cannot join](bug-replica-cannot-join-on-very-slow-link.md).
 - **Test:** `TestCheckLogFailsOnceTheLongestFetchHasTimedOut`, which fails without the fix.
-- **Cost:** none known.
+- **Cost:** if a later fetch succeeds, `add` must be repeated.
 - **Failed attempts:** none.

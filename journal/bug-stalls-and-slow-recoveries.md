@@ -1,7 +1,7 @@
 # Stalls and slow recoveries under load (open)
 
 The project's own load and fault tests found these, except the last, which independent testers found. Those were models. The
-runs were not repeated unless their record or the section below says so. None has a reproduction script or a test: they showed in long or heavily loaded runs, several only once.
+runs were not repeated unless their record or the section below says so. Three have [tests](#open-with-a-test). The others showed in long or heavily loaded runs, several only once.
 
 | Condition | Symptom | Record |
 |---|---|---|
@@ -13,6 +13,20 @@ runs were not repeated unless their record or the section below says so. None ha
 | A last upload attempt is queued | It does not fail over, and waits for up to 30 s | [admission.md](admission.md) |
 | A load average of 200 to 350 | The challenge clock gained up to 752 ms, against a check of 500 ms. No window was short. | [Explained and fixed](bug-clock-gains-after-late-ticks.md) |
 | Three of seven replicas cut off, and an overload from one address | Afterwards most requests still got no answer, once. The load generator was itself late. | |
+
+The lagging reads that this page once listed are [explained and fixed](bug-l20-watchers-starve-decision-feed.md).
+
+## Open, with a test
+
+Each test runs on injected time. No fix was attempted.
+
+| Case | Cause | Why it stays | Test |
+|---|---|---|---|
+| Late `NO_QUORUM` | A replica checks its quorum before an upload and while it is queued, but not while it arrives. On real processes, `admitted-upload-delays-no-quorum` had no answer 8 s after two of three replicas were killed. | An answer during an HTTP/1.1 upload closes the connection, so the sender may see an unknown outcome instead of a refusal. A short outage would also discard every upload in progress. | `TestKnownIssueAdmittedUploadDelaysNoQuorum` |
+| A queued last attempt | The Go client has one attempt at a time, and asks the replica to keep the last one queued. | Leaving the queue gives up the position that keeps newer claims from starving this one. A fix needs concurrent attempts on several replicas. | `TestKnownIssueQueuedLastAttemptDoesNotFailOver` |
+| Refused claims wait behind newer ones | A replica keeps nothing about a small claim that it has refused. | A position needs memory for each refused claim, or a new field in the API. | `TestKnownIssueRefusedClaimWaitsBehindNewerClaims` |
+
+A paused replica, or one without power, cannot answer in time either.
 
 ## Attempts to repeat the overloads
 

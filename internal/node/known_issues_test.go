@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,12 +11,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
@@ -154,4 +157,38 @@ func TestKnownIssueTokenRetiredByEarlierReleaseIsAccepted(t *testing.T) {
 	cluster.waitUntilReady()
 	admin := cluster.newClient(client.Config{ReplicaURLs: []string{replica.ClientURL}, RetryTimeout: waitTimeout}).NewAdmin(retiredToken)
 	require.NoError(t, getError(admin.PinState(t.Context(), &bcrv1.PinStateRequest{})))
+}
+
+// Expected to fail: a replica that loses its quorum during an upload answers within about 750 ms.
+func TestKnownIssueAdmittedUploadDelaysNoQuorum(t *testing.T) {
+	const uploadSeconds = 10
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		request, _ := cluster.draftClaim(largestHistory).signRequest()
+		sender, link := cluster.newClientOnSlowLink(rate.Limit(proto.Size(request)/uploadSeconds), time.Nanosecond)
+		result := make(chan error, 1)
+		go func() { result <- getError(sender.SubmitClaim(t.Context(), request)) }()
+		cluster.waitUntil(func() bool { return link.sentBytes.Load() > upload.LargeBytes })
+		runConcurrently(3, func(i int) { cluster.stopReplica[2+i]() })
+		time.Sleep(time.Second)
+		requireReason(t, apierror.NoQuorum, getError(cluster.newDirectClient(0).GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})))
+
+		refusalTime := time.Now()
+		requireReason(t, apierror.NoQuorum, <-result)
+		require.Greater(t, time.Since(refusalTime), uploadSeconds*time.Second/2)
+	})
+}
+
+// Expected to fail: a large claim whose last attempt is queued moves to an idle replica.
+func TestKnownIssueQueuedLastAttemptDoesNotFailOver(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		cluster.fillUploadQueue(func() net.Conn { return cluster.dialReplica(cluster.urls[0]) })
+		sender := cluster.newClient(client.Config{
+			ReplicaURLs: cluster.urls[:2], DialContext: cluster.network.DialContext, StartsAtFirstReplica: true, RetryTimeout: 2 * time.Second,
+		})
+		request, _ := cluster.draftClaim(largestHistory).signRequest()
+		startTime := time.Now()
+		requireReason(t, apierror.Overloaded, getError(sender.SubmitClaim(t.Context(), request)))
+		require.GreaterOrEqual(t, time.Since(startTime), upload.MaxQueueTime)
+		require.NoError(t, getError(cluster.newDirectClient(1).SubmitClaim(t.Context(), request)))
+	})
 }
