@@ -77,6 +77,14 @@ func (c *Core) connectToMembers() {
 	for _, member := range c.state.membership.Members {
 		addresses[member.ID] = member.PeerAddress
 	}
+	// A member that was added again at another address may be the leader, from which alone the replica can learn that address.
+	if newest := c.senders.newestLog; newest.GetCommitIndex() > c.state.applied.Index {
+		for _, member := range newest.GetMembers() {
+			if _, isKnown := addresses[member.GetId()]; isKnown {
+				addresses[member.GetId()] = member.GetPeerAddress()
+			}
+		}
+	}
 	c.environment.SetPeers(addresses)
 }
 

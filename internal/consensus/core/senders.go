@@ -71,6 +71,7 @@ func (s *senders) handleProbeReply(from uint64, reply *pb.ProbeReply) {
 	_, isMember := s.core.state.membership.FindMember(from)
 	if isMember && reply.GetEpoch() == s.core.log.Epoch && reply.GetCommitIndex() > s.newestLog.GetCommitIndex() {
 		s.newestLog = reply
+		s.core.connectToMembers()
 	}
 }
 

@@ -179,6 +179,28 @@ func TestReturningFollowerAcceptsLeaderThatItDoesNotKnow(t *testing.T) {
 	c.requireWrite(returning)
 }
 
+func TestReturningFollowerFindsLeaderThatWasAddedAgainAtAnotherAddress(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	returning, moved := followers[0], followers[1]
+	c.partitionNetwork(returning)
+	c.removeVoter(leader, moved)
+	moved.restartWithDisk(newDisk())
+	member := core.Member{ID: moved.id, PeerAddress: "moved:1"}
+	for _, member.Learner = range []bool{true, false} {
+		require.NoError(t, c.waitForAnswer(c.changeMembership(leader, core.MembershipChange{Member: member})))
+		c.waitUntilReady(moved)
+	}
+	c.handOverLeadership(moved)
+	c.healNetwork()
+	c.intercept = func(sent envelope) bool {
+		address, isConfigured := returning.process.addresses[moved.id]
+		return sent.direction == direction{from: returning.id, to: moved.id} && isConfigured && address != member.PeerAddress
+	}
+	c.waitUntilReady(returning)
+	c.requireWrite(returning)
+}
+
 func TestReturningFollowerAcceptsLeaderThatWasRemovedAndAddedAgain(t *testing.T) {
 	c := startCluster(t, 4)
 	leader, followers := c.getRoles()

@@ -23,6 +23,7 @@ type process struct {
 	clockOffset time.Duration
 	flushAt     time.Duration
 	peerIDs     []uint64 // of the last SetPeers
+	addresses   map[uint64]string
 	// events wait for the next iteration of the event loop.
 	events []func()
 }
@@ -67,7 +68,7 @@ func (p *process) Send(to uint64, lane lanes.Lane, message *pb.Message) {
 }
 
 func (p *process) SetPeers(addresses map[uint64]string) {
-	p.peerIDs = slices.Collect(maps.Keys(addresses))
+	p.peerIDs, p.addresses = slices.Collect(maps.Keys(addresses)), addresses
 }
 
 func (p *process) ListPeers() (ids []uint64) {
