@@ -52,6 +52,7 @@ func TestEachRulesVersionReproducesTheStateOfItsRelease(t *testing.T) {
 		"0x2da69ca8e24070700504f59cfcefa34e3a298a21acce590487662a62218ef9d9",
 		"0xa0174b94b603d6c5c21c4b16e54081cea071abc554f95563e23a33830d235042",
 		"0x93e8328f54d0808c99f266f57025c248d2dfae1bd273146ecbe99028382f21ce",
+		"0x08434d0daa0880f3acf42287b4600a7bf54e2c915fc6fb6328e6f367310bebea",
 	}
 	for version, expected := range expectedHashes {
 		state := newRegistryWithRules(t, uint32(version))
