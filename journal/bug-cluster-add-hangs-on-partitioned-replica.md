@@ -91,3 +91,14 @@
 - **Test:** `TestCheckLogFailsOnceTheLongestFetchHasTimedOut`, which fails without the fix.
 - **Cost:** if a later fetch succeeds, `add` must be repeated.
 - **Failed attempts:** none.
+
+## An unreachable body under load
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `add-hangs-under-load-on-unreachable-body`.
+- **Symptom:** `add` was silent after 130 s if the last copy of a body was on a stopped replica, while new claims were sealed.
+- **Cause:** the fix for a faulty disk let each stored body restart the 45 s, and the member stored the new ones.
+- **Fix:** a body that a majority lacks counts as a stall, whatever else is stored. The reproduction ends after 45 s, and `add-ends-on-intermittent-write-errors` still succeeds.
+- **Test:** `TestUnreachableBodyCountsAsBlockedWhileNewBodiesAreStored`, which fails without the fix.
+- **Cost:** none known. By the code, new bodies can still restart the 45 s of a member that reaches only a minority, which lacks a body. That was not run.
+- **Failed attempts:** none.

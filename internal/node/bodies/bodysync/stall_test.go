@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 )
 
 func TestWaitCompleteNamesWhatItCannotReach(t *testing.T) {
@@ -120,5 +121,20 @@ func TestCopyThatWaitsForABlockedLogCountsAsBlocked(t *testing.T) {
 	cluster.replicas[1].config.WaitForLog = func(context.Context) error { return logErr }
 	_, err := cluster.replicas[1].handleComplete(t.Context(), 2, make([]byte, 8))
 	require.ErrorIs(t, err, logErr)
+	require.Equal(t, blockedReason, apierror.ReasonOf(err))
+}
+
+func TestUnreachableBodyCountsAsBlockedWhileNewBodiesAreStored(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(3)
+	require.NoError(t, cluster.replicas[3].config.Transport.Close())
+	cluster.waitForCopyResult(errNoReachableCopy)
+	var err error
+	require.Eventually(t, func() bool { // A stalled machine can make replica 2 unreachable too.
+		reference, _ := cluster.sealClaim(2)
+		_, err = receiver.handleComplete(t.Context(), 2, make([]byte, 8))
+		return receiver.hasBody(reference) && errors.Is(err, errNoReachableCopy) && !errors.Is(err, bodystore.ErrSearchIncomplete)
+	}, 30*time.Second, time.Millisecond)
 	require.Equal(t, blockedReason, apierror.ReasonOf(err))
 }
