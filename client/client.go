@@ -168,7 +168,7 @@ func (c *Client) newRetrier(attemptTimeout time.Duration) retrier {
 func (c *Client) withFailover(attemptTimeout time.Duration) connect.ClientOption {
 	return connect.WithClientOptions(
 		withoutCompression(),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.newRetrier(attemptTimeout).wrapUnary)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.newRetrier(attemptTimeout).wrapUnary), connect.UnaryInterceptorFunc(addResponseCheck)),
 		connect.WithInterceptors(c.config.Interceptors...),
 	)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
@@ -248,8 +249,10 @@ func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
 
 func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
 	const timeout, partBytes, partCount = 2 * time.Second, 16 << 10, 25
-	// Both responses take the padding for an unknown field.
-	body := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 3<<20))
+	// GetVerdict takes the member for its verdict. Both responses take the padding for an unknown field.
+	body, err := proto.Marshal(&bcrv1.ListMembersResponse{Members: []*bcrv1.Event{{}}, MemberCount: 1})
+	require.NoError(t, err)
+	body = protowire.AppendBytes(protowire.AppendTag(body, 1000, protowire.BytesType), make([]byte, 3<<20))
 	for _, isStalled := range []bool{false, true} {
 		url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			socket, _, _ := http.NewResponseController(writer).Hijack()

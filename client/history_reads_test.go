@@ -36,6 +36,7 @@ func (r *historyRecorder) GetHistory(_ context.Context, request *bcrv1.GetHistor
 	for _, height := range r.eventHeights {
 		if fromHeight <= height && height <= throughHeight {
 			response.Events = append(response.Events, &bcrv1.HistoryEvent{Event: &bcrv1.Event{Position: &bcrv1.Position{Height: height}}})
+			response.EventCount++
 		}
 	}
 	return response, nil

@@ -45,6 +45,8 @@ func TestCallSkipsEverySilentReplicaWithoutATimeout(t *testing.T) {
 
 func TestSlowCallStaysWithAReplicaThatAnswersProbes(t *testing.T) {
 	t.Parallel()
+	body, err := proto.Marshal(&bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{}})
+	require.NoError(t, err)
 	probes := make(chan struct{}, 100)
 	slowURL := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/readyz" {
@@ -55,10 +57,11 @@ func TestSlowCallStaysWithAReplicaThatAnswersProbes(t *testing.T) {
 			<-probes
 		}
 		writer.Header().Set("Content-Type", "application/proto")
+		_, _ = writer.Write(body)
 	}))
 	otherURLs, otherCallCount := startSilentReplicas(t, 1)
 	registry := newClient(t, client.Config{ReplicaURLs: append([]string{slowURL}, otherURLs...), AttemptTimeout: time.Hour})
-	_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
+	_, err = registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
 	require.NoError(t, err)
 	require.Zero(t, otherCallCount.Load())
 }

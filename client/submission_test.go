@@ -42,14 +42,14 @@ func (r *changingReplica) GetHistory(context.Context, *bcrv1.GetHistoryRequest) 
 	if !r.holdsEvent || r.attemptCount.Load() == 0 {
 		return &bcrv1.GetHistoryResponse{}, nil
 	}
-	return &bcrv1.GetHistoryResponse{Events: []*bcrv1.HistoryEvent{{Event: &bcrv1.Event{Position: &bcrv1.Position{Height: 1}}}}}, nil
+	return &bcrv1.GetHistoryResponse{Events: []*bcrv1.HistoryEvent{{Event: &bcrv1.Event{Position: &bcrv1.Position{Height: 1}}}}, EventCount: 1}, nil
 }
 
 func (r *changingReplica) GetClaim(context.Context, *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
 	if !r.hasSealedFirstAttempt {
 		return nil, connecterror.Encode(newError(apierror.NotFound))
 	}
-	return &bcrv1.GetClaimResponse{}, nil
+	return &bcrv1.GetClaimResponse{Claim: &bcrv1.SealedClaim{}}, nil
 }
 
 func (r *changingReplica) SubmitClaim(_ context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {

@@ -6,6 +6,7 @@ import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Verdict, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
+import { checkResponse } from "./response-check.js";
 import { probeDelayMs, recordAnswer, recordFailure, type Server, ServerSet, sleep } from "./servers.js";
 import { UploadQueue } from "./upload-queue.js";
 
@@ -139,6 +140,7 @@ export class FailoverTransport implements Transport {
                   transport.unary(method, attempt.signal, getRemainingMs(callDeadline), header, input),
                 )
               : await server.transport.unary(method, attempt.signal, attemptTimeoutMs, header, input);
+          checkResponse(input, response.message);
           recordAnswer(server);
           if (!hasUnconfirmedVerdict(response.message)) return response;
           unconfirmed = response;

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// addResponseCheck makes an attempt fail if checkResponse rejects its response.
+func addResponseCheck(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return response, checkResponse(request.Any(), response.Any())
+	}
+}
+
+// checkResponse returns an error if the message response is incomplete, or does not match the message request. A proxy can
+// relay a part of a body as the whole, and Protobuf that ends at a field boundary still decodes.
+func checkResponse(request, response any) error {
+	if certified, ok := response.(interface{ GetCertificate() *bcrv1.Certificate }); ok && certified.GetCertificate() == nil {
+		return newMissingFieldError("certificate")
+	}
+	switch message := response.(type) {
+	case *bcrv1.BatchGetVerdictsResponse:
+		return checkVerdictBatch(request.(*bcrv1.BatchGetVerdictsRequest).GetWallets(), message.GetVerdicts())
+	case *bcrv1.CertifyBookResponse:
+		return checkVerdictBatch(request.(*bcrv1.CertifyBookRequest).GetWallets(), message.GetVerdicts())
+	case *bcrv1.GetBlockTimesResponse:
+		return checkBatchSize("timestamps", len(message.GetTimestamps()), len(request.(*bcrv1.GetBlockTimesRequest).GetHeights()))
+	case *bcrv1.GetVerdictResponse:
+		if message.GetVerdict() == nil {
+			return newMissingFieldError("verdict")
+		}
+	case *bcrv1.GetClaimResponse:
+		if message.GetClaim() == nil {
+			return newMissingFieldError("claim")
+		}
+	case *bcrv1.GetHistoryResponse:
+		return checkTotalCount("events", len(message.GetEvents()), message.GetEventCount()+message.GetUncountedEventCount())
+	case *bcrv1.ListMembersResponse:
+		return checkTotalCount("members", len(message.GetMembers()), uint64(message.GetMemberCount()))
+	case *bcrv1.ListVerdictClaimsResponse:
+		return checkTotalCount("claim_ids", len(message.GetClaimIds()), message.GetClaimCount())
+	}
+	return nil
+}
+
+func checkVerdictBatch(wallets []string, verdicts []*bcrv1.Verdict) error {
+	if err := checkBatchSize("verdicts", len(verdicts), len(wallets)); err != nil {
+		return err
+	}
+	for index, verdict := range verdicts {
+		if !strings.EqualFold(verdict.GetWallet(), wallets[index]) {
+			return fmt.Errorf("verdicts[%d] of the response has the wallet %q, expected %s", index, verdict.GetWallet(), wallets[index])
+		}
+	}
+	return nil
+}
+
+func checkBatchSize(field string, count, expectedCount int) error {
+	if count != expectedCount {
+		return fmt.Errorf("the response has %d %s, expected %d", count, field, expectedCount)
+	}
+	return nil
+}
+
+// checkTotalCount detects a body that ends within the list of a page, because totalCount is encoded after that list.
+func checkTotalCount(field string, count int, totalCount uint64) error {
+	if uint64(count) > totalCount {
+		return fmt.Errorf("the response has %d %s, but a total count of %d", count, field, totalCount)
+	}
+	return nil
+}
+
+func newMissingFieldError(field string) error {
+	return fmt.Errorf("the response has no %s", field)
+}

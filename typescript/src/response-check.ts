@@ -1,0 +1,64 @@
+// Detects incomplete responses. A proxy can relay a part of a body as the whole, and Protobuf that ends at a field boundary still decodes.
+import { isMessage } from "@bufbuild/protobuf";
+import {
+  CertifyBookResponseSchema,
+  CertifyVerdictResponseSchema,
+  MergeBooksResponseSchema,
+} from "./generated/bcr/v1/certificate_pb.js";
+import {
+  BatchGetVerdictsResponseSchema,
+  GetBlockTimesResponseSchema,
+  GetClaimResponseSchema,
+  GetHistoryResponseSchema,
+  GetVerdictResponseSchema,
+  ListMembersResponseSchema,
+  ListVerdictClaimsResponseSchema,
+} from "./generated/bcr/v1/registry_pb.js";
+import type { Verdict } from "./generated/bcr/v1/verdict_pb.js";
+
+/** Throws if the message response is incomplete, or does not match the message request. */
+export function checkResponse(request: object, response: unknown): void {
+  const { wallets = [], heights = [] } = request as { wallets?: string[]; heights?: bigint[] };
+  if (isMessage(response, BatchGetVerdictsResponseSchema)) {
+    checkVerdictBatch(wallets, response.verdicts);
+  } else if (isMessage(response, CertifyBookResponseSchema)) {
+    checkVerdictBatch(wallets, response.verdicts);
+    checkPresence("certificate", response.certificate);
+  } else if (isMessage(response, CertifyVerdictResponseSchema) || isMessage(response, MergeBooksResponseSchema)) {
+    checkPresence("certificate", response.certificate);
+  } else if (isMessage(response, GetBlockTimesResponseSchema)) {
+    checkBatchSize("timestamps", response.timestamps.length, heights.length);
+  } else if (isMessage(response, GetVerdictResponseSchema)) {
+    checkPresence("verdict", response.verdict);
+  } else if (isMessage(response, GetClaimResponseSchema)) {
+    checkPresence("claim", response.claim);
+  } else if (isMessage(response, GetHistoryResponseSchema)) {
+    checkTotalCount("events", response.events.length, response.eventCount + response.uncountedEventCount);
+  } else if (isMessage(response, ListMembersResponseSchema)) {
+    checkTotalCount("members", response.members.length, response.memberCount);
+  } else if (isMessage(response, ListVerdictClaimsResponseSchema)) {
+    checkTotalCount("claimIds", response.claimIds.length, response.claimCount);
+  }
+}
+
+function checkVerdictBatch(wallets: string[], verdicts: Verdict[]): void {
+  checkBatchSize("verdicts", verdicts.length, wallets.length);
+  for (const [index, { wallet }] of verdicts.entries()) {
+    if (wallet.toLowerCase() !== wallets[index].toLowerCase()) {
+      throw new Error(`verdicts[${index}] of the response has the wallet "${wallet}", expected ${wallets[index]}`);
+    }
+  }
+}
+
+function checkBatchSize(field: string, count: number, expectedCount: number): void {
+  if (count !== expectedCount) throw new Error(`the response has ${count} ${field}, expected ${expectedCount}`);
+}
+
+/** Detects a body that ends within the list of a page, because totalCount is encoded after that list. */
+function checkTotalCount(field: string, count: number, totalCount: bigint | number): void {
+  if (count > totalCount) throw new Error(`the response has ${count} ${field}, but a total count of ${totalCount}`);
+}
+
+function checkPresence(field: string, value: object | undefined): void {
+  if (!value) throw new Error(`the response has no ${field}`);
+}
