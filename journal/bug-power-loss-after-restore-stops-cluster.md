@@ -6,4 +6,6 @@
 - **Cause:** a replica verified the copy through the page cache, and synced none of it.
 - **Fix:** at its first start after a restore, a replica syncs its whole directory before it opens a store.
 - **Test:** `TestRestoredReplicaServesOnlyTheRestoredData`.
+- **The same mistake elsewhere:** `bcr restore` did not sync the removal of the replaced state, which a power loss brought back, so the copy failed its manifest
+  (`restore-does-not-sync-removed-generation`, `TestPowerLossBringsNoReplacedGenerationBack`).
 - **Cost:** that start waits until the copy is on the disk.

@@ -123,6 +123,21 @@ func TestPowerLossDuringRestoreLeavesTheOldOrTheNewState(t *testing.T) {
 	require.Equal(t, newHash, hashState(t, registrytest.New(t, useFS(fs.CrashClone(vfs.CrashCloneCfg{})))))
 }
 
+func TestPowerLossBringsNoReplacedGenerationBack(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	config := newRegistry(t, useFS(fs)).Config
+	config.Directory = "/restored"
+	store, err := registry.Open(config)
+	require.NoError(t, err)
+	require.NoError(t, store.RestoreSnapshot(bytes.NewReader(writeSnapshot(t, newPopulatedRegistry(t)))))
+	require.NoError(t, store.Close())
+	expected, err := fs.List(config.Directory)
+	require.NoError(t, err)
+	actual, err := fs.CrashClone(vfs.CrashCloneCfg{}).List(config.Directory)
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected, actual)
+}
+
 func FuzzRestoreSnapshot(f *testing.F) {
 	source := newPopulatedRegistry(f)
 	snapshot, sourceHash := writeSnapshot(f, source), hashState(f, source)
