@@ -33,7 +33,8 @@ func RotateOperatorToken(layout Layout) ([]string, error) {
 		return nil, err
 	}
 	files = append(files, filesystem.File{Path: layout.OperatorTokenPath(), Content: []byte(token + "\n"), Mode: privateFileMode})
-	return layout.replaceFiles(append(files, markerFiles...))
+	// The markers come first, because a repetition cannot find the earlier hash once the genesis file is replaced.
+	return layout.replaceFiles(append(markerFiles, files...))
 }
 
 // AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.

@@ -182,3 +182,28 @@ func TestGenesisEditKeepsAConcurrentRotation(t *testing.T) {
 		require.Equal(t, expected, edited)
 	}
 }
+
+func TestRepeatedTokenRotationRetiresTheOriginalTokenAfterAnyInterruption(t *testing.T) {
+	for committedCount, isComplete := 0, false; !isComplete; committedCount++ {
+		layout := initializeLayout(t)
+		originalHash, originalFiles := loadReplica(t, layout, 1).Genesis.OperatorTokenHash, readFiles(t, layout)
+		paths, err := provision.RotateOperatorToken(layout) // The paths are in the order of their replacement.
+		require.NoError(t, err)
+		isComplete = committedCount == len(paths)
+		for _, path := range paths[committedCount:] {
+			require.NoError(t, os.Remove(path))
+			if content, existed := originalFiles[path]; existed {
+				require.NoError(t, os.WriteFile(path, content, 0o600))
+			}
+		}
+		_, err = provision.RotateOperatorToken(layout)
+		require.NoError(t, err)
+		for _, member := range newConfig().Replicas {
+			replica := loadReplica(t, layout, member.ID)
+			states, err := replica.Markers.LoadTokenStates(replica.Genesis.OperatorTokenHash)
+			require.NoError(t, err)
+			require.Equal(t, provision.TokenRetired, states[originalHash], "replica %d after %d replaced files", member.ID, committedCount)
+			require.Equal(t, provision.TokenUsable, states[replica.Genesis.OperatorTokenHash])
+		}
+	}
+}
