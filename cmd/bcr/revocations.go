@@ -26,7 +26,8 @@ const (
 
 // importRevocations precedes a command whose genesis files the operator distributes. It copies the revocations of --genesis
 // to layout, and fails if the registry has one that no file records. If isPublished, a registry that does not answer is an error
-// unless the command line names the published file. Otherwise it is none, because the registry may need the command's files to start.
+// unless the command line names the published file. Otherwise that holds only for one that lists its unfreezes but not its signers,
+// because a stopped registry may need the command's files to start.
 func (f *connectionFlags) importRevocations(command *cobra.Command, layout provision.Layout, isPublished bool) error {
 	var copies []*genesis.Genesis
 	if f.genesisPath != "" {
@@ -44,11 +45,16 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, layout provi
 		reportDiscardedUnfreezes(command, merged, published)
 	}
 	cluster := connectionFlags{genesisPath: layout.GenesisPath(), registryURLs: f.registryURLs}
-	requiresAnswer, timeout := isPublished && !command.Flags().Changed("genesis"), revocationCheckTimeout
+	hasGenesisFlag := command.Flags().Changed("genesis")
+	requiresAnswer, timeout := isPublished && !hasGenesisFlag, revocationCheckTimeout
 	if requiresAnswer {
 		timeout = requiredRevocationCheckTimeout
 	}
 	listed, certified, err := cluster.fetchRevocations(command.Context(), timeout)
+	if err != nil && listed != nil && !hasGenesisFlag {
+		return fmt.Errorf("the registry issued no certificate, so the new genesis file could lack the removal of a signer: repeat the command, "+
+			"or pass --genesis with the file that the last bcr cluster remove updated (%s if there was none): %w", layout.GenesisPath(), err)
+	}
 	if err != nil && requiresAnswer {
 		return fmt.Errorf("the registry did not report its revocations, so the new genesis file could lack one: start it or set --registry, "+
 			"or pass --genesis with the file that the last bcr cluster remove or unfreeze updated (%s if there was none): %w", layout.GenesisPath(), err)
@@ -144,7 +150,7 @@ func reportDiscardedUnfreezes(command *cobra.Command, merged, published *genesis
 	}
 }
 
-// fetchRevocations returns the zero certificate if the registry has no signers.
+// fetchRevocations returns the zero certificate if the registry has no signers. If only the certificate fails, it returns the list with the error.
 func (f *connectionFlags) fetchRevocations(ctx context.Context, timeout time.Duration) (*bcrv1.ListSeriesResponse, certificate.Certificate, error) {
 	registry, err := f.newClient()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
@@ -44,5 +45,16 @@ func TestRotationNamesAnUnfreezeThatARestoreDiscarded(t *testing.T) {
 		command.SetContext(ctx)
 		require.NoError(t, flags.importRevocations(command, layout, false))
 		require.Equal(t, isRestored, strings.Contains(output.String(), "unfreeze to attestor epoch 2 with last good height 10 was not copied"), output.String())
+	}
+}
+
+func TestFailedCertificateRequestDoesNotSkipTheRemovalCheck(t *testing.T) {
+	t.Setenv("BCR_GENESIS", "")
+	layout := initializeHostLayout(t)
+	url := revocationRegistry{certificateErr: apierror.New(apierror.InvalidArgument, "injected failure")}.startServer(t)
+	for _, commandLine := range []string{"init hosts", "rotate certificates"} {
+		arguments := append(strings.Fields(commandLine), "--dir", string(layout), "--registry", url)
+		require.ErrorContains(t, executeInProcess(t.Context(), arguments...), "the registry issued no certificate", commandLine)
+		require.NoError(t, executeInProcess(t.Context(), append(arguments, "--genesis", layout.GenesisPath())...), commandLine)
 	}
 }
