@@ -31,8 +31,16 @@ type testGateway struct {
 }
 
 func (c *memoryCluster) startGateway(id uint64) *testGateway {
-	url := fmt.Sprint("http://127.0.0.1:", 7700+id)
+	return c.runGateway(id, c.addGateway(id))
+}
+
+func (c *memoryCluster) addGateway(id uint64) (url string) {
+	url = fmt.Sprint("http://127.0.0.1:", 7700+id)
 	require.NoError(c.t, provision.AddGateway(c.Layout, id, url))
+	return url
+}
+
+func (c *memoryCluster) runGateway(id uint64, url string) *testGateway {
 	config := gateway.Config{
 		DataDirectory: c.Layout.GatewayDirectory(id), Listener: httpserver.Config{OpenSocket: c.network.Listen},
 		Dial: func(ctx context.Context, _ uint64, address string) (net.Conn, error) {
