@@ -48,6 +48,8 @@ type Status struct {
 	repeatedSnapshotErr error
 	// isWaitingForReplies reports that recovery lacks the replies of other replicas.
 	isWaitingForReplies bool
+	// isRecoveryRefused reports that recovery can never finish with this disk.
+	isRecoveryRefused bool
 }
 
 // GetStatus returns the present status.
@@ -69,16 +71,20 @@ func (c *Core) GetStatus() Status {
 		snapshotSpaceErr:    c.installation.getSpaceError(),
 		repeatedSnapshotErr: c.installation.getRepeatedFailure(),
 		isWaitingForReplies: c.startup.recovery != nil && c.startup.recovery.IsWaitingForReplies(),
+		isRecoveryRefused:   c.startup.recovery != nil && c.startup.recovery.GetRefusal() != nil,
 	}
 }
 
-// CheckLog returns an error if the replica cannot store the log or obtain a snapshot, lacks replies for its recovery, or runs Raft without a leader.
+// IsRecovering reports that Raft does not run. The replica then cannot vote, and its applied state may belong to another log than the cluster's.
+func (s Status) IsRecovering() bool { return s.Role == bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING }
+
+// CheckLog returns an error if the replica cannot store the log or obtain a snapshot, lacks replies for its recovery, refuses to join, or runs Raft without a leader.
 // Raft does not run during recovery or the copy of a snapshot, which need no leader.
 func (s Status) CheckLog() error {
 	switch {
-	case apierror.ReasonOf(s.Refusal) == apierror.StorageFailure, s.isWaitingForReplies:
+	case apierror.ReasonOf(s.Refusal) == apierror.StorageFailure, s.isWaitingForReplies, s.isRecoveryRefused:
 		return s.Refusal
-	case s.LeaderID == raft.None && s.Role != bcrv1.ReplicaRole_REPLICA_ROLE_RECOVERING:
+	case s.LeaderID == raft.None && !s.IsRecovering():
 		return apierror.New(apierror.NoQuorum, "no leader reaches replica %d", s.ID)
 	default:
 		return cmp.Or(s.snapshotSpaceErr, s.repeatedSnapshotErr)

@@ -81,3 +81,11 @@ func TestReplicaAnswersNoReadWhoseIndexNamesAnotherEntry(t *testing.T) {
 	c.waitUntilReady(c.hosts...)
 	require.NoError(t, c.waitForAnswer(c.requestRead(followers[0])))
 }
+
+func TestCheckLogFailsOnAReplicaThatRefusesToJoin(t *testing.T) {
+	c, diverged, _ := vouchWithoutRunningHolder(t)
+	c.healNetwork()
+	c.runFor(3 * time.Second)
+	require.ErrorContains(t, diverged.getStatus().CheckLog(), "move its data directory away")
+	require.True(t, diverged.getStatus().IsRecovering())
+}

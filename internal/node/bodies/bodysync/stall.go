@@ -36,6 +36,18 @@ func (s *Syncer) createLagError(appliedIndex, commitIndex uint64) error {
 	return apierror.New(apierror.Recovering, "applied index %d is below %d", appliedIndex, commitIndex)
 }
 
+// checkRecovery fails while the replica is recovering. Its applied index then says nothing about the caller's commit index,
+// and a membership change must not count on its vote.
+func (s *Syncer) checkRecovery() error {
+	if s.config.IsRecovering == nil || !s.config.IsRecovering() {
+		return nil
+	}
+	if err := s.config.CheckLog(); err != nil {
+		return apierror.New(blockedReason, "%v", err)
+	}
+	return apierror.New(apierror.Recovering, "replica %d is recovering its log", s.config.Transport.ID())
+}
+
 // isConnected accepts any lane, and overdue heartbeats, because a copy that saturates a link delays them and drops connections.
 func (s *Syncer) isConnected(replicaID uint64) bool {
 	for lane := range lanes.Count {

@@ -138,3 +138,19 @@ func TestUnreachableBodyCountsAsBlockedWhileNewBodiesAreStored(t *testing.T) {
 	}, 30*time.Second, time.Millisecond)
 	require.Equal(t, blockedReason, apierror.ReasonOf(err))
 }
+
+func TestRecoveringReplicaConfirmsNoBodies(t *testing.T) {
+	receiver := newCluster(t).replicas[1]
+	isRecovering, logErr := true, error(nil)
+	receiver.config.IsRecovering, receiver.config.CheckLog = func() bool { return isRecovering }, func() error { return logErr }
+	requestCompletion := func() error {
+		_, err := receiver.handleComplete(t.Context(), 2, make([]byte, 16))
+		return err
+	}
+	require.Equal(t, apierror.Recovering, apierror.ReasonOf(requestCompletion()))
+	logErr = errors.New("its data directory is from an earlier epoch")
+	require.Equal(t, blockedReason, apierror.ReasonOf(requestCompletion()))
+	require.ErrorContains(t, requestCompletion(), logErr.Error())
+	isRecovering, logErr = false, nil
+	require.NoError(t, requestCompletion())
+}
