@@ -75,7 +75,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 		if c.startup.recovery.GetRefusal() != nil { // Like an old disk it is a witness, but no replica may copy from it.
 			reply.CommitIndex, reply.StateUnusable = 0, true
 		}
-		reply.SuffixCommitIndex = c.startup.recovery.GetSuffixCommitIndex()
+		reply.SuffixCommitIndex, reply.RefillTail = c.startup.recovery.GetSuffixCommitIndex(), c.startup.recovery.GetRefillTail().ToProto()
 	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {

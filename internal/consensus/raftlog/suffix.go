@@ -18,13 +18,18 @@ type Suffix struct {
 // GetRefillIndex returns the lowest commit index with which RestoreSuffix accepts s.
 func (s *Suffix) GetRefillIndex() uint64 { return s.Last.Index + 1 - max(uint64(len(s.entries)), 1) }
 
-// CanExtend reports whether a log that ends at last has every entry before s, committed or not. Logs that have entries of one
-// term agree up to the lower of their indexes.
-func (s *Suffix) CanExtend(last EntryID) bool {
+// GetRefillTail returns the term in which another log must end, and its lowest last index, for s to extend it. Logs that have
+// entries of one term agree up to the lower of their indexes, so that log has every entry before s, committed or not.
+func (s *Suffix) GetRefillTail() EntryID {
 	if len(s.entries) == 0 {
-		return last.Term == s.Last.Term && last.Index >= s.Last.Index
+		return s.Last
 	}
-	return last.Term == s.entries[0].GetTerm() && last.Index+1 >= s.entries[0].GetIndex()
+	return EntryID{Term: s.entries[0].GetTerm(), Index: s.entries[0].GetIndex() - 1}
+}
+
+// Reaches reports whether a log that ends at id satisfies tail, a result of GetRefillTail. None satisfies the zero value.
+func (id EntryID) Reaches(tail EntryID) bool {
+	return tail.Term != 0 && id.Term == tail.Term && id.Index >= tail.Index
 }
 
 // TakeSuffix returns the suffix that Open has found, once, or nil.
@@ -34,11 +39,11 @@ func (l *Log) TakeSuffix() (suffix *Suffix) {
 }
 
 // RestoreSuffix makes the log Complete again if its committed entries reach suffix, or suffix can extend it, and reports whether it
-// did. The log then has each entry of the damaged one that is or can become committed: no entry after
-// one that differs from a committed entry can.
+// did. The log then has each entry of the damaged one that is or can become committed: no entry after one that differs from a
+// committed entry can.
 func (l *Log) RestoreSuffix(suffix *Suffix) bool {
 	switch isReached := l.CommitIndex >= suffix.GetRefillIndex(); {
-	case l.Epoch != suffix.Epoch || !isReached && !suffix.CanExtend(l.GetLast()):
+	case l.Epoch != suffix.Epoch || !isReached && !l.GetLast().Reaches(suffix.GetRefillTail()):
 		return false
 	case !isReached:
 		l.Append(suffix.entries)

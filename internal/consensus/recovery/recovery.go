@@ -19,8 +19,8 @@
 // voter has replied. The floor then covers each entry of which a copy is left.
 //
 // A log that has lost an older record is no witness either. It copies the committed entries of any intact log until they reach its
-// own later ones, which makes it whole again. While that is possible, it does not count as a voter that has replied.
-// If they end earlier, it copies the uncommitted entries of a log whose last term is that of its own first entry.
+// own later ones, which makes it whole again. If they end earlier, it copies the uncommitted entries of a log whose last term is that of
+// its own first entry. While either is possible, it does not count as a voter that has replied.
 //
 // A replica whose log may have lost entries that no witness has must also allow for an old disk among them. Unless every voter has replied,
 // it needs one more witness, or enough that have finished their own recovery.

@@ -1,6 +1,9 @@
 package recovery
 
-import pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+import (
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+)
 
 func (p *Procedure) hasSuffix() bool { return p.suffix != nil && p.suffix.Epoch == p.epoch }
 
@@ -10,6 +13,23 @@ func (p *Procedure) GetRefillIndex() uint64 {
 		return 0
 	}
 	return p.suffix.GetRefillIndex()
+}
+
+// GetRefillTail returns the last entry from which the log can be made complete with uncommitted entries, or the zero value.
+func (p *Procedure) GetRefillTail() raftlog.EntryID {
+	if !p.hasSuffix() {
+		return raftlog.EntryID{}
+	}
+	return p.suffix.GetRefillTail()
+}
+
+// offersTail reports whether the log of reply reaches tail. A refused replica offers no entry, and reports commit index 0.
+func offersTail(reply *pb.ProbeReply, tail raftlog.EntryID) bool {
+	return reply.GetCommitIndex() != 0 && getLast(reply).Reaches(tail)
+}
+
+func (r replies) offerTail(tail raftlog.EntryID) bool {
+	return len(r.excludeReplies(func(reply *pb.ProbeReply) bool { return !offersTail(reply, tail) })) > 0
 }
 
 // GetSuffixCommitIndex returns the commit index that the damaged log had recorded, or 0. A leader of a later term has
@@ -38,19 +58,24 @@ func (p *Procedure) isSuffixNewer(newest *pb.ProbeReply) bool {
 	return p.hasSuffix() && p.suffix.Last.Compare(getLast(newest)) > 0
 }
 
-// canRefill reports whether the own log or one of witnesses has the committed entries that p.suffix needs.
+// canRefill reports whether the own log or one of witnesses has the entries that p.suffix needs.
 func (p *Procedure) canRefill(witnesses replies) bool {
-	return p.hasSuffix() && p.suffix.GetRefillIndex() <= max(p.log.CommitIndex, witnesses.getMaxCommitIndex())
+	tail := p.GetRefillTail()
+	return p.hasSuffix() && p.suffix.GetRefillIndex() <= max(p.log.CommitIndex, witnesses.getMaxCommitIndex()) ||
+		p.log.GetLast().Reaches(tail) || witnesses.offerTail(tail)
 }
 
 // isAnyRefillPending reports whether a damaged log among received can still become a witness with its own entries.
 func (p *Procedure) isAnyRefillPending(received replies) bool {
-	commitIndex := received.selectComplete().getMaxCommitIndex()
+	sources := received.selectComplete()
 	if p.log.Complete {
-		commitIndex = max(commitIndex, p.log.CommitIndex)
+		sources[p.id] = &pb.ProbeReply{CommitIndex: p.log.CommitIndex, Last: p.log.GetLast().ToProto()}
 	}
 	for _, reply := range received {
-		if reply.GetRefillIndex() != 0 && reply.GetRefillIndex() <= max(commitIndex, reply.GetCommitIndex()) {
+		if reply.GetRefillIndex() != 0 && reply.GetRefillIndex() <= max(sources.getMaxCommitIndex(), reply.GetCommitIndex()) {
+			return true
+		}
+		if tail := raftlog.EntryIDFromProto(reply.GetRefillTail()); getLast(reply).Reaches(tail) || sources.offerTail(tail) {
 			return true
 		}
 	}
@@ -68,7 +93,7 @@ func (p *Procedure) refillLog() {
 		return
 	}
 	sources := p.selectSources().excludeReplies(func(reply *pb.ProbeReply) bool {
-		return reply.GetCommitIndex() <= p.log.CommitIndex && !p.suffix.CanExtend(getLast(reply))
+		return reply.GetCommitIndex() <= p.log.CommitIndex && !offersTail(reply, p.suffix.GetRefillTail())
 	})
 	if source := sources.findCopySource(p.failureCounts); source != 0 {
 		p.isRefilling, p.refillsUncommitted = true, sources[source].GetCommitIndex() <= p.log.CommitIndex

@@ -979,8 +979,10 @@ type ProbeReply struct {
 	Unverified bool `protobuf:"varint,18,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// The commit index that such a log had recorded before it lost the older record, or 0.
 	SuffixCommitIndex uint64 `protobuf:"varint,19,opt,name=suffix_commit_index,json=suffixCommitIndex,proto3" json:"suffix_commit_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Such a log can also be made complete from one that ends in this term, at this index or later. Term 0 means that it cannot.
+	RefillTail    *EntryID `protobuf:"bytes,20,opt,name=refill_tail,json=refillTail,proto3" json:"refill_tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1144,6 +1146,13 @@ func (x *ProbeReply) GetSuffixCommitIndex() uint64 {
 		return x.SuffixCommitIndex
 	}
 	return 0
+}
+
+func (x *ProbeReply) GetRefillTail() *EntryID {
+	if x != nil {
+		return x.RefillTail
+	}
+	return nil
 }
 
 type VoterSet struct {
@@ -1830,7 +1839,7 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\xc0\x06\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\x87\a\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1856,7 +1865,9 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"unverified\x18\x12 \x01(\bR\n" +
 	"unverified\x12.\n" +
-	"\x13suffix_commit_index\x18\x13 \x01(\x04R\x11suffixCommitIndex\"\x1c\n" +
+	"\x13suffix_commit_index\x18\x13 \x01(\x04R\x11suffixCommitIndex\x12E\n" +
+	"\vrefill_tail\x18\x14 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\n" +
+	"refillTail\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +
@@ -1979,16 +1990,17 @@ var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	12, // 19: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
 	24, // 20: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
 	25, // 21: bcr.internal.replication.v1.ProbeReply.initial_membership:type_name -> bcr.internal.replication.v1.MembershipSnapshot
-	23, // 22: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
-	1,  // 23: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
-	26, // 24: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
-	22, // 25: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
-	26, // 26: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 22: bcr.internal.replication.v1.ProbeReply.refill_tail:type_name -> bcr.internal.replication.v1.EntryID
+	23, // 23: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
+	1,  // 24: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
+	26, // 25: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
+	22, // 26: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
+	26, // 27: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_message_proto_init() }

@@ -53,8 +53,40 @@ func TestLogsWithDamagedOlderRecordsAreRefilledFromAnIntactOne(t *testing.T) {
 	}
 }
 
+func findLastButOne(data, marker []byte) int {
+	return bytes.LastIndex(data[:bytes.LastIndex(data, marker)], marker)
+}
+
+func TestLastCopyOfAnEntryIsKeptIfOnlyUncommittedEntriesCanRefillItsLog(t *testing.T) {
+	for _, refillDelay := range []time.Duration{0, 5 * time.Second} {
+		c := startCluster(t, 5)
+		c.runFor(3 * time.Second)
+		leader, followers := c.getRoles()
+		c.intercept = func(sent envelope) bool { return sent.to == leader.id && sent.message.GetRaft() != nil }
+		c.runFor(150 * time.Millisecond) // Every log gets a tick, and none learns of its commit.
+		c.intercept = nil
+		c.partitionNetwork(leader, followers[0], followers[1])
+		index := c.requireWrite(leader)
+		for _, stopped := range c.hosts {
+			stopped.cutPower()
+		}
+		c.healNetwork()
+		c.discoveringUntil = c.now + 2*electionTimeout // The damaged log then has every reply when it decides.
+		leader.damageLastRecord()
+		followers[0].damageLastRecord()
+		names, err := followers[1].disk.log.List("/log")
+		require.NoError(t, err)
+		followers[1].damageRecord(slices.Max(names), findLastButOne)
+		c.intercept = func(sent envelope) bool { return sent.from == followers[1].id && sent.message.GetFetch() != nil }
+		c.startHostsExcept(nil)
+		c.runFor(refillDelay)
+		c.intercept = nil
+		c.waitUntilReady(c.hosts...)
+		require.Greater(t, c.requireWrite(leader), index)
+	}
+}
+
 func TestLogsThatLostARecordNearTheirEndAreRefilledWithUncommittedEntries(t *testing.T) {
-	findLastButOne := func(data, marker []byte) int { return bytes.LastIndex(data[:bytes.LastIndex(data, marker)], marker) }
 	for _, lastWriteCount := range []int{0, 1} {
 		c := startCluster(t, 5)
 		c.runFor(3 * time.Second)
