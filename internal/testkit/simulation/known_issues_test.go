@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +51,13 @@ func TestKnownIssueClientTrafficSlowsChallengeClock(t *testing.T) {
 		}
 	}
 	require.Less(t, c.measureClockRate(), 0.9)
+}
+
+// Expected to fail: the challenge clock should run while writes commit. The test passes while it stops if every fsync takes 500 ms.
+func TestKnownIssueSlowFsyncStopsChallengeClock(t *testing.T) {
+	c := startCluster(t, 5)
+	require.Greater(t, c.measureClockRate(), 0.95)
+	c.logWriteDelay = 500 * time.Millisecond
+	require.Less(t, c.measureClockRate(), 0.5)
+	c.requireWrite(c.hosts[0])
 }

@@ -95,7 +95,7 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	}
 	delay := max(p.host.diskStalledUntil-c.now, 0)
 	if worker == core.WorkerLog {
-		delay = max(delay, p.host.logStalledUntil-c.now)
+		delay = max(delay, p.host.logStalledUntil-c.now) + c.logWriteDelay
 	}
 	if worker == core.WorkerState {
 		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
