@@ -124,7 +124,7 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 // gapGroup is ranges that need a claim, of which one claim may span several.
 type gapGroup struct {
 	gaps []*bcrv1.HeightRange
-	// renewedClaim, unless nil, is an open claim that defers the only gap, unless the two have too many members for one claim.
+	// renewedClaim, unless nil, is an open claim that defers the gaps, unless it and their first claim have too many members for one claim.
 	renewedClaim *bcrv1.Claim
 }
 
@@ -132,19 +132,13 @@ type gapGroup struct {
 func (a *Account) groupGaps(
 	ctx context.Context, history *History, registry *bcrv1.GetRegistryResponse, scope claim.Scope, gaps []*bcrv1.HeightRange,
 ) (groups []gapGroup, _ error) {
-	var renewals []gapGroup
-	if last := len(gaps) - 1; history.DefersRenewal && last >= 0 &&
-		gaps[last].GetFromHeight() > scope.FromHeight && gaps[last].GetThroughHeight() == scope.ThroughHeight {
-		renewedClaim, err := a.findRenewedClaim(ctx, *history, registry, gaps[last].GetFromHeight())
-		if err != nil {
-			return nil, err
-		}
-		if renewedClaim != nil {
-			gaps, renewals = gaps[:last], []gapGroup{{gaps[last:], renewedClaim}}
-		}
+	renewal, err := a.findRenewal(ctx, *history, registry, scope, gaps)
+	if err != nil {
+		return nil, err
 	}
-	groupSize := max(len(gaps), 1)
-	if history.MayOmitProvenEvents && len(gaps) > 1 { // An event between two gaps must not make a claim false.
+	gaps = gaps[:len(gaps)-len(renewal.gaps)]
+	groupSize := max(len(gaps), len(renewal.gaps), 1)
+	if history.MayOmitProvenEvents && groupSize > 1 { // An event between two gaps must not make a claim false.
 		positions, err := a.client.listProvenPositions(ctx, registry, &scope)
 		if err != nil {
 			return nil, err
@@ -156,7 +150,10 @@ func (a *Account) groupGaps(
 	for group := range slices.Chunk(gaps, groupSize) {
 		groups = append(groups, gapGroup{gaps: group})
 	}
-	return append(groups, renewals...), nil
+	for group := range slices.Chunk(renewal.gaps, groupSize) {
+		groups = append(groups, gapGroup{group, renewal.renewedClaim})
+	}
+	return groups, nil
 }
 
 func (h History) newGapsRequest(registry *bcrv1.GetRegistryResponse, scope *claim.Scope, account common.Address) *bcrv1.GetGapsRequest {

@@ -235,3 +235,58 @@ func TestClaimHistoryDefersNoRenewalForAClaimThatIsTooLate(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRenewalDeferred)
 	require.Equal(t, []uint64{firstHeight + 1, headHeight}, f.claimHistory(t, f.source, history))
 }
+
+// finalizeClaim claims fromHeight to throughHeight of wallet, and waits until that claim is final.
+func (f borrowerFixture) finalizeClaim(t *testing.T, wallet common.Address, fromHeight, throughHeight uint64) {
+	seals, err := f.account.ClaimHistory(t.Context(), f.source, client.History{Wallet: wallet, Filter: f.filter, FirstHeight: fromHeight, ThroughHeight: &throughHeight})
+	require.NoError(t, err)
+	_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
+	require.NoError(t, err)
+}
+
+func TestClaimHistoryDefersTheGapsBetweenLaterFinalClaims(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 0)
+	f.waitForHead(t, 20)
+	sealOpenClaim := func(t *testing.T, wallet common.Address, fromHeight, throughHeight uint64) {
+		f.claimHistory(t, f.source, client.History{Wallet: wallet, Filter: f.filter, FirstHeight: fromHeight, ThroughHeight: &throughHeight, WindowMs: 3_600_000})
+	}
+	resumeRun := func(t *testing.T, wallet common.Address, throughHeight uint64) []*bcrv1.SubmitClaimResponse {
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, client.History{Wallet: wallet, Filter: f.filter, ThroughHeight: &throughHeight, DefersRenewal: true})
+		require.ErrorIs(t, err, client.ErrRenewalDeferred)
+		return seals
+	}
+
+	t.Run("whether or not one ends at the last height", func(t *testing.T) {
+		wallet := common.Address{1}
+		sealOpenClaim(t, wallet, 0, 10)
+		f.finalizeClaim(t, wallet, 13, 13)
+		f.finalizeClaim(t, wallet, 16, 16)
+		require.Empty(t, resumeRun(t, wallet, 16))
+		require.Empty(t, resumeRun(t, wallet, 20))
+	})
+
+	t.Run("but not a gap before another open claim", func(t *testing.T) {
+		wallet := common.Address{2}
+		sealOpenClaim(t, wallet, 0, 5)
+		sealOpenClaim(t, wallet, 10, 15)
+		seals := resumeRun(t, wallet, 20)
+		require.Len(t, seals, 1)
+		response, err := f.registry.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: seals[0].GetClaimId()})
+		require.NoError(t, err)
+		require.EqualValues(t, 9, response.GetClaim().GetClaim().GetScope().GetThroughHeight())
+	})
+}
+
+func TestClaimHistoryCoversTheMergedGapsAroundAnOpenClaim(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 0)
+	f.waitForHead(t, 60)
+	history := client.History{Wallet: common.Address{1}, Filter: f.filter, WindowMs: 3_600_000}
+	for height := uint64(1); height < 2*18; height += 2 {
+		history.FirstHeight, history.ThroughHeight = height, &height
+		f.claimHistory(t, f.source, history)
+	}
+	history.FirstHeight, history.ThroughHeight = 0, new(uint64(60))
+	require.Equal(t, []uint64{0, 60}, f.claimHistory(t, f.source, history))
+}

@@ -37,6 +37,35 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) ([]*b
 	}), err
 }
 
+// findRenewal returns the suffix of gaps that DefersRenewal applies to, which may be empty. Its first gap follows an open claim,
+// and only final claims cover heights between that gap and the end of scope.
+func (a *Account) findRenewal(
+	ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, scope claim.Scope, gaps []*bcrv1.HeightRange,
+) (renewal gapGroup, _ error) {
+	finalHistory, between := history, scope
+	finalHistory.IgnoresSeries = true
+	for index, gap := range slices.Backward(gaps) {
+		if !history.DefersRenewal || gap.GetFromHeight() <= scope.FromHeight {
+			break
+		}
+		if between.FromHeight = gap.GetThroughHeight() + 1; between.FromHeight <= between.ThroughHeight {
+			uncovered, err := a.client.GetGaps(ctx, finalHistory.newGapsRequest(registry, &between, common.Address{})) // That account has no open claim.
+			if err != nil || len(uncovered.GetRanges()) > 0 {
+				return renewal, err
+			}
+		}
+		renewedClaim, err := a.findRenewedClaim(ctx, history, registry, gap.GetFromHeight())
+		if err != nil {
+			return renewal, err
+		}
+		if renewedClaim != nil {
+			renewal = gapGroup{gaps[index:], renewedClaim}
+		}
+		between.ThroughHeight = gap.GetFromHeight() - 1
+	}
+	return renewal, nil
+}
+
 // findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before
 // fromHeight or was sealed before that height was attested. Any earlier one qualifies if only a series covers some height between
 // it and fromHeight. It returns nil if there is none. A claim that becomes final too late for MaxAgeMs never qualifies.

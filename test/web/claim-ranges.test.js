@@ -39,6 +39,14 @@ function claimSingleBlocks(wallet, heights, ...flags) {
   }
 }
 
+/** Has account seal a claim on fromHeight to throughHeight of its wallet, which stays open for an hour. */
+async function sealOpenClaim(account, policy, fromHeight, throughHeight) {
+  const plan = await account.planClaims(source, { policy, windowMs: 3_600_000n });
+  const [prepared] = plan.claims;
+  assert.deepEqual(prepared.members.events, []);
+  await account.submitPlan({ ...plan, claims: [{ ...prepared, scope: { ...prepared.scope, fromHeight, throughHeight } }] });
+}
+
 test("another account's claims on single blocks cost the borrower no further bond", async () => {
   const account = createFundedAccount();
   claimSingleBlocks(account.signer.address, [1, 3]);
@@ -116,6 +124,33 @@ test("a plan leaves the newest blocks to the series if they are exactly the 16th
     claims.map(({ scope }) => [scope.fromHeight, scope.throughHeight]),
     [[0n, series[0].definition.firstHeight - 1n]],
   );
+});
+
+test("a plan covers the ranges that GetGaps has merged around an open claim of the account", async () => {
+  const account = createFundedAccount();
+  const wallet = account.signer.address;
+  const heights = Array.from({ length: 18 }, (_, index) => 2 * index + 1);
+  for (const height of heights) {
+    const range = [`--first-height=${height}`, `--through-height=${height}`];
+    cluster.runCommand("claim", "submit", "--wallet", wallet, "--bond=1000", ...range);
+  }
+  claimSingleBlocks(wallet, heights);
+  await sealOpenClaim(account, policy, 50n, 60n);
+  const plan = await account.planClaims(source, { policy });
+  assert.deepEqual([listFromHeights(plan), plan.claims[0].scope.throughHeight], [[0n, 61n], 49n]);
+  assert.equal((await account.submitPlan(plan)).length, 2);
+});
+
+test("final claims within the blocks after an open claim cost no second bond", async () => {
+  const account = createFundedAccount();
+  // No series has these terms, and with this max_age no block of the chain is overdue.
+  const borrows = { ...getBuiltinPolicy("borrows", 1n), maxAgeMs: 10n ** 13n };
+  await account.submitPlan(await account.planClaims(source, { policy: borrows, windowMs: 3_600_000n }));
+  const [{ claim }] = await client.listClaims({ account: account.signer.address });
+  const height = claim.scope.throughHeight + 2n;
+  while ((await client.registry.getRegistry({})).checkpoint.height <= height) await sleep(100);
+  claimSingleBlocks(account.signer.address, [height], "--policy=borrows");
+  assert.deepEqual(listFromHeights(await account.planClaims(source, { policy: borrows })), []);
 });
 
 test("a claim spans events between gaps only if it lists them, and they raise its bond by less than it saves", async () => {

@@ -130,33 +130,76 @@ export async function findGaps(
     getGaps({ case: "throughTimestamp", value: getMaximum(getUnixTime() - renewalAgeMs / 1000n, 1n) }),
     listTimelyClaims(client, state, wallet, { account, windowMs: terms.windowMs, maxAgeMs }),
   ]);
-  const isMerged = await isLastGapMerged(client, { wallet, account, policy, maxAgeMs }, gaps.ranges, headHeight);
-  // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
-  const isRecent = (range: Range) =>
-    range.throughHeight === headHeight && !isMerged && !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range));
   const isBonded = (range: Range) => openClaims.some((sealed) => coversPartOf(sealed, range, policy.filter));
-  const unbonded = gaps.ranges.filter((range) => !isBonded(range));
-  const overdue = unbonded.filter((range) => !isRecent(range));
-  const needsHead =
-    overdue.length === 0 && unbonded.length > 0 && gaps.ranges.length === 1 && (await lacksOnlyHead(client, terms, unbonded[0]));
-  const ranges: Gap[] = needsHead ? unbonded : overdue;
-  const recent = overdue.length > 0 && unbonded.find(isRecent);
-  if (recent && !(await hasActiveSeries(client, policy, recent.fromHeight))) ranges.push({ ...recent, isOptional: true });
+  const query = { wallet, account, policy, maxAgeMs };
+  const { allRanges, isMerged } = await splitMergedRange(client, query, gaps.ranges, headHeight, isBonded);
+  // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
+  // After an open claim, so are the parts into which final claims divide that gap.
+  const mayBeRecent = (range: Range) =>
+    !isMerged &&
+    !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range)) &&
+    (range.throughHeight === headHeight || isBonded({ fromHeight: 0n, throughHeight: range.fromHeight - 1n }));
+  const newest = await listNewestRanges(client, query, allRanges, headHeight, mayBeRecent);
+  const unbonded = allRanges.filter((range) => !isBonded(range));
+  const overdue = unbonded.filter((range) => !newest.includes(range));
+  const recent = unbonded.filter((range) => newest.includes(range));
+  const needsHead = recent.length > 0 && recent.length === allRanges.length && (await lacksOnlyHead(client, terms, recent[0]));
+  const ranges: Gap[] = needsHead ? recent : overdue;
+  if (overdue.length > 0 && recent.length > 0 && !(await hasActiveSeries(client, policy, recent[0].fromHeight)))
+    ranges.push(...recent.map((range) => ({ ...range, isOptional: true })));
   return { groups: groupGaps(ranges, isBonded), provenPositions: gaps.provenPositions };
 }
 
-/** Reports whether the last of ranges, which GetGaps returned for query, spans a gap that ends below headHeight. */
-async function isLastGapMerged(
+interface GapsQuery {
+  wallet: string;
+  account?: string;
+  ignoresSeries?: boolean;
+  policy: Policy;
+  maxAgeMs?: bigint;
+}
+
+async function listGapsWithin(client: Client, query: GapsQuery, { fromHeight, throughHeight }: Range): Promise<Range[]> {
+  const target = { case: "throughHeight", value: throughHeight } as const;
+  return (await client.registry.getGaps({ ...query, policy: { ...query.policy, firstHeight: fromHeight, target } })).ranges;
+}
+
+/**
+ * Splits the last of ranges, which GetGaps returned for query, for as long as it spans several gaps and an open claim.
+ * isMerged reports whether the last of allRanges still spans several gaps.
+ */
+async function splitMergedRange(
   client: Client,
-  query: { wallet: string; account: string; policy: Policy; maxAgeMs: bigint },
+  query: GapsQuery,
   ranges: Range[],
   headHeight: bigint,
-): Promise<boolean> {
-  if (ranges.length < maxGapRangeCount) return false;
-  const target = { case: "throughHeight", value: headHeight } as const;
-  const policy = { ...query.policy, firstHeight: ranges[ranges.length - 1].fromHeight, target };
-  const remaining = await client.registry.getGaps({ ...query, policy });
-  return remaining.ranges.some(({ throughHeight }) => throughHeight < headHeight);
+  isBonded: (range: Range) => boolean,
+): Promise<{ allRanges: Range[]; isMerged: boolean }> {
+  const allRanges = [...ranges];
+  for (let page = ranges; page.length >= maxGapRangeCount;) {
+    const last = page[page.length - 1];
+    page = await listGapsWithin(client, query, { fromHeight: last.fromHeight, throughHeight: headHeight });
+    if (!isBonded(last)) return { allRanges, isMerged: page.some(({ throughHeight }) => throughHeight < last.throughHeight) };
+    allRanges.splice(-1, 1, ...page);
+  }
+  return { allRanges, isMerged: false };
+}
+
+/** Returns the longest suffix of ranges that isCandidate accepts, and that only final claims separate up to headHeight. */
+async function listNewestRanges(
+  client: Client,
+  { wallet, policy }: GapsQuery,
+  ranges: Range[],
+  headHeight: bigint,
+  isCandidate: (range: Range) => boolean,
+): Promise<Range[]> {
+  let index = ranges.length;
+  for (; index > 0 && isCandidate(ranges[index - 1]); index--) {
+    const throughHeight = index < ranges.length ? ranges[index].fromHeight - 1n : headHeight;
+    const between = { fromHeight: ranges[index - 1].throughHeight + 1n, throughHeight };
+    if (between.fromHeight > throughHeight) continue;
+    if ((await listGapsWithin(client, { wallet, policy, ignoresSeries: true }, between)).length > 0) break;
+  }
+  return ranges.slice(index);
 }
 
 /** Starts a new group after heights that are bonded, because submitPlan skips a claim that overlaps those. */
@@ -191,7 +234,7 @@ async function hasActiveSeries(client: Client, { filter, minBond, minWindowMs }:
   );
 }
 
-/** Reports whether the verdict asks for a claim of the gap at the head, which must be the wallet's only gap. */
+/** Reports whether the verdict asks for a claim of the newest blocks, from head on. The wallet must have no other gap. */
 async function lacksOnlyHead(client: Client, { wallet, policy }: ClaimTerms, head: Range): Promise<boolean> {
   const { reason, gaps } = await client.getVerdict(wallet, policy);
   // An open claim that becomes final too late leaves an earlier gap in the verdict alone.
