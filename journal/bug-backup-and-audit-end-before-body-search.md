@@ -9,3 +9,6 @@
   `TestReadReportsAnIncompleteSearchOnlyIfAPeerDoes` covers the peers' answers.
 - **Cost:** with a lost body, both commands fail only once the replicas have read all their segments. After a failed read of a body, an audit also asks each replica directly.
 - **Failed attempt:** the audit first looked only at its client's error, which is that of the last attempt, and so may be that of a stopped replica.
+
+The first fix gave each step of the audit the client's 3 s, and reported a timeout as a violation (`audit-ends-body-search-after-3-s`). A step now has 3 minutes, and the audit is unfinished if no
+replica answers (`TestSlowStepOfTheSearchForABodyIsNotAViolation`, `TestBodyThatNoReplicaAnswersForIsAnErrorAndNotAViolation`).

@@ -285,6 +285,37 @@ func TestEachDefectIsReported(t *testing.T) {
 	}
 }
 
+func TestSlowStepOfTheSearchForABodyIsNotAViolation(t *testing.T) {
+	var slowBody atomic.Pointer[bcrv1.GetBodyResponse]
+	config := startMock(t, func(message proto.Message) error {
+		if body, ok := message.(*bcrv1.GetBodyResponse); ok {
+			if slowBody.CompareAndSwap(nil, body); proto.Equal(slowBody.Load(), body) {
+				time.Sleep(3200 * time.Millisecond) // The client's default attempt timeout is 3 s.
+			}
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Nanosecond
+	report, err := audit.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, report.GetViolations())
+}
+
+func TestBodyThatNoReplicaAnswersForIsAnErrorAndNotAViolation(t *testing.T) {
+	var isDown atomic.Bool
+	config := startMock(t, func(message proto.Message) error {
+		_, isBody := message.(*bcrv1.GetBodyResponse)
+		if _, isStatus := message.(*bcrv1.GetReplicaStatusResponse); isBody || isStatus && isDown.Load() {
+			isDown.Store(true)
+			return apierror.New(apierror.Unavailable, "the replica is shutting down")
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Nanosecond
+	_, err := audit.Run(t.Context(), config)
+	require.ErrorContains(t, err, "no replica answered in time")
+}
+
 func TestIncompleteSearchForABodyIsNotAViolation(t *testing.T) {
 	var requestCount atomic.Int64
 	config := startMock(t, func(message proto.Message) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -12,6 +13,15 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
+
+const (
+	// searchStepTimeout allows for one step of the search on each replica in turn.
+	searchStepTimeout = 3 * time.Minute
+	// statusTimeout keeps a stopped or paused replica from costing searchStepTimeout.
+	statusTimeout = 3 * time.Second
+)
+
+var errNoAnswer = errors.New("no replica answered in time")
 
 // requireIndex lets any replica that has applied decision answer, without a read barrier.
 func requireIndex(decision *bcrv1.Decision) *bcrv1.Consistency {
@@ -38,6 +48,9 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision,
 		if apierror.IsRetryable(readErr) {
 			return fmt.Errorf("read claim %s: %w", claimID, readErr)
 		}
+		if errors.Is(err, errNoAnswer) {
+			return err
+		}
 		a.addViolation(decision.GetCursor().GetCommitIndex(), err)
 		return nil
 	})
@@ -50,24 +63,45 @@ func (a *auditor) readBody(ctx context.Context, request *bcrv1.GetBodyRequest) (
 	if !apierror.IsRetryable(err) {
 		return response, err
 	}
+	hasAnswer := false
 	for _, replicaURL := range a.config.Client.ReplicaURLs {
-		replica, replicaErr := a.newReplicaClient(replicaURL)
-		if replicaErr != nil {
-			continue
-		}
-		response, replicaErr = replica.GetBody(ctx, request)
-		for bodystore.IsSearchIncomplete(replicaErr) && ctx.Err() == nil {
-			response, replicaErr = replica.GetBody(ctx, request)
-		}
-		replica.Close()
+		response, replicaErr := a.searchBody(ctx, replicaURL, request)
 		if replicaErr == nil {
 			return response, nil
 		}
-		if bodystore.IsSearchIncomplete(err) {
-			err = replicaErr
+		if !hasAnswer && !errors.Is(replicaErr, errNoAnswer) {
+			hasAnswer, err = true, replicaErr
 		}
 	}
+	if !hasAnswer {
+		return nil, fmt.Errorf("%w: %w", errNoAnswer, err)
+	}
 	return nil, err
+}
+
+// searchBody asks one replica until its search has ended. It returns errNoAnswer if the replica is down or too slow.
+func (a *auditor) searchBody(ctx context.Context, replicaURL string, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+	replica, err := a.newReplicaClient(replicaURL, 2*searchStepTimeout)
+	if err != nil {
+		return nil, errNoAnswer
+	}
+	defer replica.Close()
+	statusCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if _, err := replica.GetReplicaStatus(statusCtx, &bcrv1.GetReplicaStatusRequest{}); err != nil {
+		return nil, errNoAnswer
+	}
+	for {
+		stepCtx, cancel := context.WithTimeout(ctx, searchStepTimeout)
+		response, err := replica.GetBody(stepCtx, request)
+		hasTimedOut := err != nil && stepCtx.Err() != nil
+		if cancel(); hasTimedOut {
+			return nil, errNoAnswer
+		}
+		if !bodystore.IsSearchIncomplete(err) {
+			return response, err
+		}
+	}
 }
 
 // checkBody checks the members of a sealed claim against its signed root and its stored positions.

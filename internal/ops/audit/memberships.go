@@ -55,16 +55,17 @@ func (a *auditor) findMembershipDifference(ctx context.Context, urls []string) e
 	return nil
 }
 
-// newReplicaClient returns a client that makes one attempt for each call, at replicaURL.
-func (a *auditor) newReplicaClient(replicaURL string) (*client.Client, error) {
+// newReplicaClient returns a client that makes one attempt for each call, at replicaURL. An attemptTimeout of 0 keeps the configured one.
+func (a *auditor) newReplicaClient(replicaURL string, attemptTimeout time.Duration) (*client.Client, error) {
 	config := a.config.Client
 	config.ReplicaURLs, config.RetryTimeout = []string{replicaURL}, time.Nanosecond
+	config.AttemptTimeout = cmp.Or(attemptTimeout, config.AttemptTimeout)
 	return client.New(config)
 }
 
 // describeMembership returns "" for a replica that is unreachable or not ready, whose membership may be outdated.
 func (a *auditor) describeMembership(ctx context.Context, replicaURL string) string {
-	replica, err := a.newReplicaClient(replicaURL)
+	replica, err := a.newReplicaClient(replicaURL, 0)
 	if err != nil {
 		return ""
 	}
