@@ -204,6 +204,17 @@ func (w *Watcher) findCommonHeight(ctx context.Context, pair *chainComparison) (
 	return remote.NewAttestedBlocks(w.comparisonSources, w.Genesis.Source, *pair.committed).FindCommonHeight(ctx, &pair.indexed)
 }
 
+// isOfClaimChain reports whether the blocks that lead to indexed are proven to be those of sealed. An index of the true chain rightly
+// lacks the members of a claim on a false one. An index that names no checkpoint counts as being of that chain.
+func (w *Watcher) isOfClaimChain(ctx context.Context, indexed *ledger.Checkpoint, sealed *bcrv1.SealedClaim) bool {
+	committed, err := ledger.CheckpointFromProto(sealed.GetCheckpoint())
+	if indexed == nil || err != nil {
+		return indexed == nil
+	}
+	commonHeight, err := w.findCommonHeight(ctx, &chainComparison{comparisonKey: comparisonKey{indexed: *indexed}, committed: &committed})
+	return err == nil && commonHeight >= sealed.GetClaim().GetScope().GetThroughHeight()
+}
+
 // recordComparison keeps an ended comparison for checkCheckpoint, unless an outage was the cause of its failure.
 func (n *namedIndex) recordComparison(ended *chainComparison) {
 	if ended.err == nil {

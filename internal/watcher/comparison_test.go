@@ -47,6 +47,17 @@ func TestIndexOfAForkPassesNoClaim(t *testing.T) {
 	}
 }
 
+func TestIndexOfAnotherChainIsNotFaultyForLackingAMember(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.index.missingHeight = 2
+		f.index.checkpoint.Store(new(newEmptyFork(headHeight).SignCheckpoint(headHeight).Checkpoint))
+		f.sealClaim(statusOpen, 2, 2)
+		f.startWatcher()
+		f.requireOutcome(0)
+		require.NoError(f, f.config.Indexes.CheckTrusted(f.Context()))
+	})
+}
+
 func TestClaimIsRefutedOnceAForkedIndexIsReplaced(t *testing.T) {
 	for _, hasKey := range []bool{false, true} {
 		runWithFixture(t, func(f *fixture) {

@@ -42,15 +42,17 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 	// A settled claim need not hold the watermark, and may lie on a fork that an unfreeze has discarded, which no
 	// correct index covers. The claims after the first open one cannot change the watermark.
 	var remaining []sealedClaim
-	canRead := true
+	canRead, canCompare := true, true
 	for i, sealed := range unchecked {
 		undercountingIndex := failures[i].undercountingIndex
 		needsStatus := isOverdue && len(remaining) == 0 && !failures[i].isOutage() && (batch.holdsWatermark || s.statusReads.Allow())
 		if canRead && !sealed.isSettled() && (undercountingIndex != nil || needsStatus) {
 			response, err := s.readClaim(ctx, sealed)
 			if canRead = err == nil; canRead {
-				if sealed.status = response.GetClaim().GetStatus(); sealed.status == statusOpen {
-					s.markIndexFaulty(undercountingIndex, sealed)
+				if sealed.status = response.GetClaim().GetStatus(); sealed.status == statusOpen && undercountingIndex != nil && canCompare {
+					if canCompare = s.isOfClaimChain(ctx, failures[i].undercountCheckpoint, response.GetClaim()); canCompare {
+						s.markIndexFaulty(undercountingIndex, sealed)
+					}
 				}
 			}
 		}
@@ -116,9 +118,9 @@ func (s *sweeper) countCheckedClaims(claimCount int) {
 	}
 }
 
-// markIndexFaulty marks an index, unless it is nil, as faulty: it has fewer events than an open claim has members.
+// markIndexFaulty marks an index as faulty: it has fewer events than an open claim has members.
 func (w *Watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
-	if faulty != nil && !faulty.isFaulty.Swap(true) {
+	if !faulty.isFaulty.Swap(true) {
 		w.metrics.indexFaults.Inc()
 		w.Logger.Error("the index lacks proven events and no longer passes claims; rebuild it and restart",
 			"index", faulty.name, "sequence", sealed.Sequence, "from_height", sealed.FromHeight, "through_height", sealed.ThroughHeight)

@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 const (
@@ -103,6 +104,8 @@ type checkResult struct {
 	surplus uint64
 	// undercountingIndex is not yet marked faulty, but counted fewer events than the claim has members.
 	undercountingIndex *namedIndex
+	// undercountCheckpoint is the checkpoint of that count, or nil if the index names none.
+	undercountCheckpoint *ledger.Checkpoint
 	// err is why an index could not check the claim.
 	err error
 }
@@ -135,7 +138,7 @@ func (r *checkResult) addCount(source *namedIndex, count index.CountResult, seal
 	case source.isFaulty.Load():
 		r.err = errFaultyIndex
 	case count.Count < expectedCount:
-		r.undercountingIndex = source
+		r.undercountingIndex, r.undercountCheckpoint = source, count.Checkpoint
 	default:
 		return canPass
 	}
