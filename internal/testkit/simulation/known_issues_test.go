@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +62,21 @@ func TestKnownIssueSlowFsyncStopsChallengeClock(t *testing.T) {
 	c.logWriteDelay = 500 * time.Millisecond
 	require.Less(t, c.measureClockRate(), 0.5)
 	c.requireWrite(c.hosts[0])
+}
+
+// Expected to fail: the cluster should recover while each entry has an intact copy. The test passes while three damaged logs do
+// not refill each other.
+func TestKnownIssueDamagedLogsDoNotRefillEachOther(t *testing.T) {
+	c, holders, _, _ := writeThroughThreeOfFive(t, 80)
+	for position, damaged := range holders {
+		names, err := damaged.disk.log.List("/log")
+		require.NoError(t, err)
+		slices.Sort(names)
+		damaged.damageRecord(names[len(names)-2-position%2], bytes.LastIndex)
+	}
+	c.startHostsExcept(nil)
+	c.runFor(20 * time.Second)
+	for _, damaged := range holders {
+		require.ErrorContains(t, damaged.getStatus().Refusal, "its own log is empty or damaged")
+	}
 }
