@@ -100,5 +100,6 @@
 - **Cause:** the fix for a faulty disk let each stored body restart the 45 s, and the member stored the new ones.
 - **Fix:** a body that a majority lacks counts as a stall, whatever else is stored. The reproduction ends after 45 s, and `add-ends-on-intermittent-write-errors` still succeeds.
 - **Test:** `TestUnreachableBodyCountsAsBlockedWhileNewBodiesAreStored`, which fails without the fix.
-- **Cost:** none known. By the code, new bodies can still restart the 45 s of a member that reaches only a minority, which lacks a body. That was not run.
-- **Failed attempts:** none.
+- **Cost:** a member without a majority also ends `add` if its oldest missing body fails for 45 s while others arrive.
+- **Failed attempt:** new bodies still restarted the 45 s of a member that reached only a minority (`add-hangs-under-load-on-minority`). Only its oldest missing body now counts
+  (`TestBodyOutsideAReachableMinorityCountsAsBlockedWhileNewBodiesAreStored`).

@@ -154,3 +154,17 @@ func TestRecoveringReplicaConfirmsNoBodies(t *testing.T) {
 	isRecovering, logErr = false, nil
 	require.NoError(t, requestCompletion())
 }
+
+func TestBodyOutsideAReachableMinorityCountsAsBlockedWhileNewBodiesAreStored(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(2, 3)
+	for _, peerID := range []uint64{2, 3} {
+		require.NoError(t, cluster.replicas[peerID].config.Transport.Close())
+		require.Eventually(t, func() bool { return !receiver.isConnected(peerID) }, 30*time.Second, time.Millisecond)
+	}
+	receiver.copiedCount.Add(1) // It stands for a newly sealed body from a replica of that minority.
+	_, err := receiver.handleComplete(t.Context(), 2, make([]byte, 8))
+	require.ErrorIs(t, err, errNoMajority)
+	require.Equal(t, blockedReason, apierror.ReasonOf(err))
+}
