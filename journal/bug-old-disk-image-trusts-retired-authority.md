@@ -1,19 +1,36 @@
-# A replica from an old disk image trusts a retired certificate authority
+# A replica from an old disk image trusted a retired certificate authority
 
-**Found by:** a model, by reading the code. **Open.**
+**Found by:** a model, by reading the code. **Fixed for gateways. Open for replicas until the image reaches a current member.**
 
 **Symptom:** One of three replicas was copied between `bcr rotate certificates` and `retire-authority`, and started from that copy after the retirement.
 A `bcr gateway` with a certificate of the retired authority, which every replica had refused, became ready and sealed a claim, both before and after that replica was made the leader.
-Replicas do not repeat a gateway's verification, so the holder of such a key could seal an unverified claim. A retired replica certificate passes the same TLS check; that was not run.
+Replicas do not repeat a gateway's verification, so the holder of such a key could seal an unverified claim. A retired replica certificate passed the same TLS check.
 
-**Cause:** A replica trusts the authorities of its genesis file, and the image's file has both. Its own certificate is of the new authority, so its peers accept it.
-An image from before `bcr rotate certificates` has a retired certificate itself, which its peers refuse.
+**Cause:** A replica trusted the authorities of its genesis file, and the image's file has both. Its own certificate is of the new authority, so its peers accept it.
+The image's files equal those of a replica in the middle of a rotation, so no local check can help.
 
-**Test:** `TestKnownIssueOldDiskImageTrustsRetiredAuthority`.
+**Fix:** While a replica trusts several authorities, it asks the members for theirs every 100 ms, with the poll that verifies the [operator token](bug-old-disk-image-accepts-retired-token.md).
 
-**Why it has no simple fix:** The image's files equal those of a replica in the middle of a rotation, which must accept the old certificates, so no local check can help.
-The replica would have to ask its peers after each start, as it does for the [operator token](bug-old-disk-image-accepts-retired-token.md), and refuse the older authority until they have answered.
-But recovery itself runs over those connections, and in the middle of a rotation most peers may have only an old certificate. The first replica with a new certificate could then
-trust no answer. A fix needs a further rotation step or a replicated record of the authorities, and so a change of protocol. None was attempted.
+- A gateway of any but the newest authority can connect only once the replica has recovered and a majority of the voters has answered.
+- `add-authority` keeps the older authorities, so a member that has a newer one and lacks an older one proves a retirement. The replica then ends that authority's
+  peer and gateway connections in both directions, refuses new ones, and omits it from its own answers.
 
-**Mitigation:** Install the current files before starting a host from an image. `bcr cluster revoke-gateway` is replicated, so use it for a leaked gateway key too.
+A replica with one authority polls nobody.
+
+**Tests:** `TestOldDiskImageRefusesGatewayOfRetiredAuthority`, `TestGatewayOfOlderAuthorityNeedsMajority`, `TestOldDiskImageDisconnectsReplicaOfRetiredAuthority`.
+`TestGatewaySealsThroughoutAuthorityRotation` covers the ordinary rotation.
+
+**Cost:** One more call between replicas. During a rotation, a gateway with an old certificate reaches a restarted replica later: by about 0.2 s, or by up to two polls of 2 s if a member is silent.
+A retirement takes effect on every replica once the first has restarted, so a host that missed `certificates` is disconnected then, and not at the last restart.
+
+**What remains:** `TestKnownIssueIsolatedOldDiskImageTrustsRetiredReplica`.
+
+- After each start, the image accepts a retired replica certificate until a poll with a current member's answer has ended. The first replica that gets a new certificate in a rotation
+  has the same files and only peers with old certificates, and they may need it for a majority. Telling the two apart needs a further rotation step.
+- A majority of such images that reaches no current member accepts a retired gateway, because none of them knows of the retirement.
+- Only a replica's peer connections learn of a retirement. A client, gateway or other daemon trusts the servers of every authority in its own file, as does a replica for its sources.
+
+Install the current files before starting a host from an image. `bcr cluster revoke-gateway` is replicated, so use it for a leaked gateway key too.
+
+**Failed attempt:** Refusing inbound replicas of an older authority until the first poll has ended. It was withdrawn on reading the recovery code: an empty replica finds unknown members by their
+inbound connections in its first two election timeouts, and the refusal could outlast those. It also would not have protected an isolated image.

@@ -18,10 +18,10 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/upload"
 	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -194,32 +194,14 @@ func TestKnownIssueQueuedLastAttemptDoesNotFailOver(t *testing.T) {
 	})
 }
 
-// Expected to fail: no replica accepts a certificate of a retired authority, even with the genesis file of an old disk image.
-func TestKnownIssueOldDiskImageTrustsRetiredAuthority(t *testing.T) {
+// Expected to fail: no replica accepts a replica certificate of a retired authority, even before it has reached a current member.
+func TestKnownIssueIsolatedOldDiskImageTrustsRetiredReplica(t *testing.T) {
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
-		gatewayURL := cluster.addGateway(1)
-		require.NoError(t, getError(provision.AddAuthority(cluster.Layout)))
-		outdated, err := genesis.Load(cluster.Layout.GenesisPath())
-		require.NoError(t, err)
-		retired := cluster.runGateway(1, gatewayURL) // It never loads its next certificate.
-		require.NoError(t, getError(provision.RotateCertificates(cluster.Layout)))
-		require.NoError(t, getError(provision.RetireAuthorities(cluster.Layout)))
-		runConcurrently(len(cluster.urls), func(index int) { cluster.stopReplica[index]() })
-		for _, startReplica := range cluster.startReplica {
-			startReplica()
-		}
-		cluster.waitUntil(func() bool {
-			return getError(cluster.client.GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})) == nil
-		})
-		cluster.waitUntil(func() bool { return !retired.isReady() })
-		request, _ := cluster.draftClaim(inlineHistory).signRequest()
-		require.Error(t, getError(retired.SubmitClaim(t.Context(), request)))
-		require.Zero(t, cluster.getRegistry().GetClaimCount())
-
-		require.NoError(t, outdated.Save(filepath.Join(cluster.Layout.ReplicaDirectory(1), "genesis.json")))
-		cluster.stopReplica[0]()
-		cluster.startReplica[0]()
-		cluster.waitUntil(func() bool { return getError(retired.SubmitClaim(t.Context(), request)) == nil })
-		require.EqualValues(t, 1, cluster.getRegistry().GetClaimCount())
+		outdated := cluster.addAuthority()
+		retired := cluster.dialAsReplica(5, 0)
+		cluster.retireAuthority()
+		cluster.stopAllReplicas()
+		cluster.startWithGenesis(outdated, 0)
+		require.True(t, retired.IsConnected(1, lanes.Raft))
 	})
 }

@@ -4,27 +4,20 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
-	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 const (
 	// methodGetTokenState takes the hash of an operator token, and returns one byte with its provision.TokenState.
-	methodGetTokenState                 = "token.state"
-	tokenPollInterval, tokenPollTimeout = 100 * time.Millisecond, 2 * time.Second
+	methodGetTokenState = "token.state"
 
 	retiredTokenMessage = "the replica's genesis file has a retired operator token: install the current file, or run bcr rotate token"
 )
@@ -50,7 +43,6 @@ type TokenConfig struct {
 	States map[common.Hash]provision.TokenState
 	// Markers records a retirement that a peer reports.
 	Markers provision.Markers
-	Logger  *slog.Logger
 }
 
 // checkOperatorToken compares hashes, of which the expected one is public, so timing reveals nothing.
@@ -88,7 +80,7 @@ func (s *Server) handleGetTokenState(_ context.Context, _ uint64, request []byte
 // waitForTokenVerdict polls the peers until the verdict is final or ctx ends.
 func (s *Server) waitForTokenVerdict(ctx context.Context) {
 	for !s.verifyToken(ctx).isFinal() {
-		if wait.Sleep(ctx, tokenPollInterval) != nil {
+		if wait.Sleep(ctx, memberPollInterval) != nil {
 			return
 		}
 	}
@@ -99,65 +91,45 @@ func (s *Server) verifyToken(ctx context.Context) tokenVerdict {
 	if verdict := s.getTokenVerdict(); verdict.isFinal() {
 		return verdict
 	}
-	var voters []uint64
-	status := s.config.Replica.GetStatus()
-	if status.Recovered { // Until then, the membership may be that of an old disk.
-		voters = status.Membership.GetVoters()
-	}
-	verdict := decideTokenVerdict(s.fetchTokenStates(ctx, status.Membership.Members), voters)
+	verdict := decideTokenVerdict(s.fetchTokenStates(ctx))
 	if !verdict.isFinal() {
 		return verdict
 	}
 	if s.finalTokenVerdict.CompareAndSwap(int32(tokenUnverified), int32(verdict)) && verdict == tokenRetired {
-		s.config.Tokens.Logger.Error(retiredTokenMessage)
+		s.config.Logger.Error(retiredTokenMessage)
 		if err := s.config.Tokens.Markers.RetireToken(s.config.Genesis.OperatorTokenHash); err != nil {
-			s.config.Tokens.Logger.Error("cannot record the retired operator token; make the replica directory writable", "error", err)
+			s.config.Logger.Error("cannot record the retired operator token; make the replica directory writable", "error", err)
 		}
 	}
 	return s.getTokenVerdict()
 }
 
-// fetchTokenStates returns the state of this replica's token at this replica and at each of members that answers.
-func (s *Server) fetchTokenStates(ctx context.Context, members []replica.Member) map[uint64]provision.TokenState {
-	ctx, cancel := context.WithTimeout(ctx, tokenPollTimeout)
-	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(members), func(member replica.Member) bool { return member.ID == s.config.Transport.ID() })
-	responses := make([][]byte, len(peers))
-	var calls sync.WaitGroup
-	for index, peer := range peers {
-		calls.Go(func() { // A peer without an answer does not count.
-			responses[index], _ = s.config.Transport.Call(ctx, peer.ID, lanes.Raft, methodGetTokenState, s.config.Genesis.OperatorTokenHash[:])
-		})
+// fetchTokenStates returns the state of this replica's token at this replica and at each member that answers.
+func (s *Server) fetchTokenStates(ctx context.Context) (states []provision.TokenState, hasMajority bool) {
+	responses, hasMajority := s.pollMembers(ctx, methodGetTokenState, s.config.Genesis.OperatorTokenHash[:], func(response []byte) bool { return len(response) == 1 })
+	states = []provision.TokenState{provision.TokenUsable}
+	for _, response := range responses {
+		states = append(states, provision.TokenState(response[0]))
 	}
-	calls.Wait()
-	states := map[uint64]provision.TokenState{s.config.Transport.ID(): provision.TokenUsable}
-	for index, response := range responses {
-		if len(response) == 1 {
-			states[peers[index].ID] = provision.TokenState(response[0])
-		}
-	}
-	return states
+	return states, hasMajority
 }
 
 // decideTokenVerdict accepts a retirement from any replica, because it originates in bcr rotate token. A replica with an outdated
 // genesis file can report the current token as replaced, so that state is put to a vote.
-func decideTokenVerdict(states map[uint64]provision.TokenState, voters []uint64) tokenVerdict {
-	replacedCount, voterCount := 0, 0
-	for id, state := range states {
+func decideTokenVerdict(states []provision.TokenState, hasMajority bool) tokenVerdict {
+	replacedCount := 0
+	for _, state := range states {
 		if state == provision.TokenRetired {
 			return tokenRetired
 		}
 		if state == provision.TokenReplaced {
 			replacedCount++
 		}
-		if slices.Contains(voters, id) {
-			voterCount++
-		}
 	}
 	switch {
 	case 2*replacedCount >= len(states):
 		return tokenDisputed
-	case 2*voterCount > len(voters):
+	case hasMajority:
 		return tokenVerified
 	default:
 		return tokenUnverified

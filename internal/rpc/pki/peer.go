@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -20,6 +19,7 @@ type PeerIdentity struct {
 	ReplicaID, GatewayID uint64
 	certificate          tls.Certificate
 	roots                *x509.CertPool
+	authorities          []*x509.Certificate
 }
 
 // NewPeerIdentity checks that pair is a peer certificate issued by an authority in caPEM.
@@ -35,9 +35,13 @@ func NewPeerIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 }
 
 func loadIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
+	authorities, err := ParseCertificates(caPEM)
+	if err != nil {
+		return nil, fmt.Errorf("the CA certificate is not valid PEM: %w", err)
+	}
 	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(caPEM) {
-		return nil, errors.New("the CA certificate is not valid PEM")
+	for _, authority := range authorities {
+		roots.AddCert(authority)
 	}
 	certificate, err := tls.X509KeyPair(pair.CertificatePEM, pair.KeyPEM)
 	if err != nil {
@@ -46,11 +50,15 @@ func loadIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
 		return nil, fmt.Errorf("verify the peer certificate: %w", err)
 	}
-	return &PeerIdentity{certificate: certificate, roots: roots}, nil
+	return &PeerIdentity{certificate: certificate, roots: roots, authorities: authorities}, nil
 }
 
 // GetCertificate returns the replica's peer certificate.
 func (p *PeerIdentity) GetCertificate() *x509.Certificate { return p.certificate.Leaf }
+
+// ListAuthorities returns the certificates of caPEM in their order, in which bcr rotate add-authority puts the newest first.
+// The caller must not modify the result.
+func (p *PeerIdentity) ListAuthorities() []*x509.Certificate { return p.authorities }
 
 // NewClientConfig returns a TLS configuration that accepts only the peer certificate of replica peerID.
 func (p *PeerIdentity) NewClientConfig(peerID uint64) *tls.Config {

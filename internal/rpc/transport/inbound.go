@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -140,7 +141,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveConnection(plain net.Conn) error {
 	defer plain.Close()
 	defer context.AfterFunc(t.ctx, func() { plain.Close() })()
-	socket, err := completeHandshake(t.ctx, plain, tls.Server, t.serverTLS)
+	socket, err := t.completeHandshake(t.ctx, plain, tls.Server, t.serverTLS)
 	t.handshakes.removeConnection(plain)
 	if err != nil {
 		t.metrics.failedHandshakes.Inc()
@@ -168,17 +169,21 @@ func (t *Transport) serveConnection(plain net.Conn) error {
 	}
 }
 
-// readOpening returns the opening frame, or sends the refusal of the fingerprint that precedes it.
+// readOpening returns the opening frame, or sends the refusal of the fingerprint that precedes it or of a gateway's authority.
 func (t *Transport) readOpening(socket *secureSocket) (frame, error) {
 	fingerprint, err := readFrame(socket)
 	if err != nil {
 		return frame{}, err
 	}
 	opening, err := readFrame(socket)
-	if err != nil || t.config.CheckFingerprint == nil {
-		return opening, err
+	if err != nil {
+		return frame{}, err
 	}
-	if refusal := t.config.CheckFingerprint(fingerprint.payload); refusal != nil {
+	refusal := t.checkGatewayAuthority(socket)
+	if t.config.CheckFingerprint != nil {
+		refusal = cmp.Or(t.config.CheckFingerprint(fingerprint.payload), refusal)
+	}
+	if refusal != nil {
 		return frame{}, errors.Join(refusal, writeFrame(socket, encodeResult(0, nil, refusal)))
 	}
 	return opening, nil

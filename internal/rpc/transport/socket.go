@@ -16,10 +16,12 @@ import (
 type secureSocket struct {
 	secure *tls.Conn
 	plain  *plainSocket
+	// authority issued the other end's certificate. Reads and writes fail once it is retired.
+	authority *authority
 }
 
 // completeHandshake secures dialed. startTLS is tls.Client or tls.Server.
-func completeHandshake(ctx context.Context, dialed net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureSocket, error) {
+func (t *Transport) completeHandshake(ctx context.Context, dialed net.Conn, startTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*secureSocket, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	plain := &plainSocket{Conn: dialed, reader: bufio.NewReaderSize(dialed, bufferBytes), idleTimeout: handshakeTimeout, openTime: time.Now()}
@@ -28,14 +30,23 @@ func completeHandshake(ctx context.Context, dialed net.Conn, startTLS func(net.C
 		return nil, err
 	}
 	plain.idleTimeout = laneIdleTimeout
-	return &secureSocket{secure: secure, plain: plain}, nil
+	return &secureSocket{secure: secure, plain: plain, authority: t.findAuthority(secure.ConnectionState())}, nil
 }
 
-func (s *secureSocket) Read(buffer []byte) (int, error) { return s.secure.Read(buffer) }
+func (s *secureSocket) Read(buffer []byte) (int, error) {
+	count, err := s.secure.Read(buffer)
+	if s.authority.isRetired.Load() {
+		return 0, errRetiredAuthority
+	}
+	return count, err
+}
 
 // Write sends each bufferBytes with one system call and a new deadline, so a large payload can cross a slow network.
 func (s *secureSocket) Write(buffer []byte) (writtenBytes int, _ error) {
 	for chunk := range slices.Chunk(buffer, bufferBytes) {
+		if s.authority.isRetired.Load() {
+			return writtenBytes, errRetiredAuthority
+		}
 		s.plain.startBatch()
 		_, err := s.secure.Write(chunk)
 		if err := cmp.Or(err, s.plain.flushBatch()); err != nil {

@@ -77,6 +77,11 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	handshakes handshakeSet
 
+	// authorities are those of config.Identity, newest first.
+	authorities []*authority
+	// acceptsOlderGateways is set by AcceptOlderGateways.
+	acceptsOlderGateways atomic.Bool
+
 	peerHandlers, gatewayHandlers laneHandlers
 	streamHandlers                handlerTable[StreamHandler]
 	readerCheck                   atomic.Pointer[func(peerID uint64) error]
@@ -103,6 +108,8 @@ func New(config Config) *Transport {
 		ctx:       ctx,
 		cancel:    cancel,
 		peers:     make(map[uint64]*peer),
+
+		authorities: newAuthorities(config.Identity),
 	}
 }
 
@@ -184,7 +191,7 @@ func (t *Transport) connectPeer(ctx context.Context, peerID uint64, address stri
 	defer context.AfterFunc(ctx, func() { plain.Close() })()
 	clientTLS := t.config.Identity.NewClientConfig(peerID)
 	clientTLS.NextProtos = []string{t.config.getProtocolName()}
-	socket, err := completeHandshake(ctx, plain, tls.Client, clientTLS)
+	socket, err := t.completeHandshake(ctx, plain, tls.Client, clientTLS)
 	if err == nil {
 		err = t.exchangeOpening(socket, opening)
 	}
