@@ -7,3 +7,6 @@
 - **Test:** `TestPeerThatTimesOutDoesNotPreventTheSearch`, which fails without the fix.
 - **Cost:** such a fetch can take a second timeout. If the only holders are behind a link that is too slow for the first attempt, the majority reads its segments without need.
 - **Failed attempts:** none.
+
+The hung peer at first doubled the timeout of each step of a long search, so `bcr backup` saw no progress for 30 s and failed (`backup-ends-body-search-beside-hung-peer`).
+The timeout no longer doubles during a search (`TestPeerThatTimesOutDoesNotLengthenTheStepsOfASearch`).
