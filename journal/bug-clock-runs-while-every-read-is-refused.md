@@ -7,4 +7,6 @@
 - **Fix:** the timeout grows by twice the duration of the last answered round. A round is kept after its readers have failed, so that a late answer is measured too.
 - **Test:** `TestReadsAndRestartsSucceedWhileAllReplicasAreDelayed`.
 - **Cost:** after a sudden rise of the latency, a replica's reads still fail until the first late answer, and clients retry them.
+- **The same mistake elsewhere:** a forwarded write had a fixed 750 ms for its receipt, so at 400 ms a restarted follower never became ready (`restart-never-ready-at-steady-latency`).
+  It now has twice the round trip, if that is more. A follower that has fallen behind still needs a round trip below 750 ms, [as documented](../docs/replication.md#restarts-and-lag).
 - **Rejected:** doubling the timeout after each failure. A replica that gets no answer at all would then hold each read for 5 s.

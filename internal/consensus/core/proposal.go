@@ -163,7 +163,9 @@ func (p *proposals) requeueLostProposals() {
 
 // expireProposals handles what getRefusal cannot see: a lost forward, and a queue that moves too slowly.
 func (p *proposals) expireProposals(now time.Duration) {
-	for len(p.unconfirmed) > 0 && now-p.unconfirmed[0].sentAt >= p.core.getProgressTimeout() {
+	// The age of the echo grows in a partition, and the last read may be old, so only both together show a slow link.
+	roundTrip := min(now-p.core.quorum.echoedSentAt, p.core.reads.roundDuration)
+	for len(p.unconfirmed) > 0 && now-p.unconfirmed[0].sentAt >= max(p.core.getProgressTimeout(), 2*roundTrip) {
 		err := apierror.New(apierror.NoQuorum, "replica %d got no receipt from the leader", p.core.config.ID)
 		for _, pending := range p.unconfirmed[0].proposals {
 			p.failProposal(pending, err)

@@ -44,7 +44,10 @@ func TestClockRunsWhileAllReplicasAreDelayed(t *testing.T) {
 }
 
 func TestReadsAndRestartsSucceedWhileAllReplicasAreDelayed(t *testing.T) {
-	c := startCluster(t, 5)
+	c := newCluster(t, 1, 5)
+	// One fetch of recovery, and the window of the leader, must hold more than the ticks of a round trip.
+	c.limits.BatchBytes, c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes = 16<<10, 64<<10, 32<<10
+	c.startHosts()
 	for delay := 100 * time.Millisecond; delay <= 500*time.Millisecond; delay += 100 * time.Millisecond {
 		c.delayAllHosts(delay)
 		c.runFor(5 * time.Second)
@@ -58,10 +61,13 @@ func TestReadsAndRestartsSucceedWhileAllReplicasAreDelayed(t *testing.T) {
 		}
 	}
 	_, followers := c.getRoles()
-	c.delayAllHosts(200 * time.Millisecond)
-	c.runFor(5 * time.Second)
-	followers[0].restartWithDisk(followers[0].disk)
-	c.waitUntilReady(followers[0])
+	for _, delay := range []time.Duration{400 * time.Millisecond, 200 * time.Millisecond} {
+		c.delayAllHosts(delay)
+		c.runFor(5 * time.Second)
+		followers[0].restartWithDisk(followers[0].disk)
+		c.waitUntilReady(followers[0])
+		c.requireWrite(followers[0])
+	}
 }
 
 func TestDelayedClockStopsWithoutAcceptingQuorum(t *testing.T) {
