@@ -186,6 +186,15 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrRenewalDeferred)
 	})
 
+	t.Run("and between an open claim and a series that begins later", func(t *testing.T) {
+		firstRun.Wallet, resumedRun.Wallet = common.Address{4}, common.Address{4}
+		firstRun.ThroughHeight = new(series.GetDefinition().GetFirstHeight() - 3)
+		f.claimHistory(t, f.source, firstRun)
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, resumedRun)
+		require.ErrorIs(t, err, client.ErrRenewalDeferred)
+		require.Empty(t, seals)
+	})
+
 	t.Run("but not the rest of a history that no series covers", func(t *testing.T) {
 		firstRun.Wallet, resumedRun.Wallet = common.Address{2}, common.Address{2}
 		firstRun.ThroughHeight, resumedRun.IgnoresSeries = new(uint64(2)), true
@@ -289,4 +298,18 @@ func TestClaimHistoryCoversTheMergedGapsAroundAnOpenClaim(t *testing.T) {
 	}
 	history.FirstHeight, history.ThroughHeight = 0, new(uint64(60))
 	require.Equal(t, []uint64{0, 60}, f.claimHistory(t, f.source, history))
+}
+
+// The second claim becomes final after 6 h at the earliest, 2 h after CLEAN has lapsed. See journal/bug-long-window-book-lapses.md.
+func TestKnownIssueRenewalIsDeferredUntilTooLateForMaxAge(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 0)
+	const hourMs = 3_600_000
+	firstHeight := f.waitForHead(t, 1)
+	history := client.History{Wallet: common.Address{1}, Filter: f.filter, WindowMs: 3 * hourMs, ThroughHeight: &firstHeight, MaxAgeMs: 4 * hourMs}
+	f.claimHistory(t, f.source, history)
+
+	history.ThroughHeight, history.DefersRenewal = new(f.waitForHead(t, firstHeight+1)), true
+	_, err := f.account.ClaimHistory(t.Context(), f.source, history)
+	require.ErrorIs(t, err, client.ErrRenewalDeferred, "the issue is fixed: remove its row from the README")
 }

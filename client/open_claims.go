@@ -38,18 +38,17 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) ([]*b
 }
 
 // findRenewal returns the suffix of gaps that DefersRenewal applies to, which may be empty. Its first gap follows an open claim,
-// and only final claims cover heights between that gap and the end of scope.
+// and only final claims and series cover heights between that gap and the end of scope.
 func (a *Account) findRenewal(
 	ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, scope claim.Scope, gaps []*bcrv1.HeightRange,
 ) (renewal gapGroup, _ error) {
-	finalHistory, between := history, scope
-	finalHistory.IgnoresSeries = true
+	between := scope
 	for index, gap := range slices.Backward(gaps) {
 		if !history.DefersRenewal || gap.GetFromHeight() <= scope.FromHeight {
 			break
 		}
 		if between.FromHeight = gap.GetThroughHeight() + 1; between.FromHeight <= between.ThroughHeight {
-			uncovered, err := a.client.GetGaps(ctx, finalHistory.newGapsRequest(registry, &between, common.Address{})) // That account has no open claim.
+			uncovered, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &between, common.Address{})) // That account has no open claim.
 			if err != nil || len(uncovered.GetRanges()) > 0 {
 				return renewal, err
 			}

@@ -47,6 +47,19 @@ test("the page requires the window that its form displays", async (context) => {
   assert.equal(await select.inputValue(), "policy");
 });
 
+test("the page offers the new minimum window after it has refused the old one", async (context) => {
+  setMinWindow(limits.minWindowMs);
+  const { page } = await openBorrowerPage(context, cluster, browser);
+  await requestReview(page);
+  await clickButton(page, "Back");
+  setMinWindow(3_600_000);
+  await clickButton(page, "Review");
+  await page.getByText("expected 3600000 to").waitFor();
+  assert.equal(await page.locator("[name=windowMs]").inputValue(), "3600000");
+  await clickButton(page, "Review");
+  await waitForTextInView(page, "Sign and submit");
+});
+
 test("a planned claim is dropped after a claim with a shorter window, unless the borrower chose the window", async () => {
   const account = createFundedAccount();
   setMinWindow(3_600_000);

@@ -153,6 +153,19 @@ test("final claims within the blocks after an open claim cost no second bond", a
   assert.deepEqual(listFromHeights(await account.planClaims(source, { policy: borrows })), []);
 });
 
+test("a plan for a policy with a fixed height claims nothing above it", async () => {
+  const account = createFundedAccount();
+  const fixedPolicy = { ...policy, target: { case: "throughHeight", value: 2n } };
+  claimSingleBlocks(account.signer.address, [0]);
+  const { claims } = await account.planClaims(source, { policy: fixedPolicy });
+  assert.deepEqual(
+    claims.map(({ scope }) => [scope.fromHeight, scope.throughHeight]),
+    [[1n, 2n]],
+  );
+  claimSingleBlocks(account.signer.address, [1, 2]);
+  assert.deepEqual((await account.planClaims(source, { policy: fixedPolicy })).claims, []);
+});
+
 test("a claim spans events between gaps only if it lists them, and they raise its bond by less than it saves", async () => {
   const account = createFundedAccount();
   claimSingleBlocks(busyWallet, [1, 3, 5]);

@@ -110,7 +110,9 @@ export async function findGaps(
   if (!state.checkpoint)
     throw new RegistryError(Reason.HEADERS_MISSING, "the registry has no checkpoint yet", { retryable: true });
   const { wallet } = terms;
-  const headHeight = state.checkpoint.height;
+  const { target } = terms.policy;
+  const hasFixedHeight = target.case === "throughHeight" && target.value <= state.checkpoint.height;
+  const headHeight = hasFixedHeight ? target.value : state.checkpoint.height;
   const firstHeight = getMaximum(terms.policy.firstHeight, requireField(state.source, "source").firstHeight);
   const policy = {
     ...terms.policy,
@@ -136,6 +138,7 @@ export async function findGaps(
   // Each new block opens a gap at the head. It is worth a bond if it is older than renewalAgeMs, or if the verdict lacks only it.
   // After an open claim, so are the parts into which final claims divide that gap.
   const mayBeRecent = (range: Range) =>
+    !hasFixedHeight &&
     !isMerged &&
     !overdueGaps.ranges.some((overdue) => hasOverlap(overdue, range)) &&
     (range.throughHeight === headHeight || isBonded({ fromHeight: 0n, throughHeight: range.fromHeight - 1n }));

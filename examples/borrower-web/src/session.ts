@@ -215,12 +215,10 @@ export class Session {
         throw new Error("The wallet must be 0x and 40 hex digits, with a valid checksum if it has capitals.");
       if (!/^\d+$/.test(bond)) throw new Error("The bond must be a whole number, such as 1000.");
       localStorage.setItem(account.signer.address, JSON.stringify(this.fields));
-      const plan = await account.planClaims(this.#source, {
-        wallet,
-        policy: this.policy,
-        bond: BigInt(bond),
-        windowMs: this.windowMs,
-      });
+      // The plan has the window that the form displayed. If the current limits refuse it, the form then offers those.
+      const request = { wallet, policy: this.policy, bond: BigInt(bond), windowMs: this.windowMs };
+      this.limits = (await this.client.registry.getRegistry({})).limits;
+      const plan = await account.planClaims(this.#source, request);
       const [hasSeries, status, timestamps] = await Promise.all([
         this.#checkSeriesCoverage(this.policy),
         this.#readStatus(this.#polling.signal),
