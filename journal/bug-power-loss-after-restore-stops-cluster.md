@@ -8,4 +8,5 @@
 - **Test:** `TestRestoredReplicaServesOnlyTheRestoredData`.
 - **The same mistake elsewhere:** `bcr restore` did not sync the removal of the replaced state, which a power loss brought back, so the copy failed its manifest
   (`restore-does-not-sync-removed-generation`, `TestPowerLossBringsNoReplacedGenerationBack`).
+- **Failed attempt:** syncing one parent, and no linked store (`restore-sync-misses-new-parents-and-linked-state`).
 - **Cost:** that start waits until the copy is on the disk.

@@ -152,11 +152,12 @@ func SyncDirectory[Directory syncCloser](open func(string) (Directory, error), p
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// SyncTree makes root, its entry, and the files and directories in it durable. It follows no link below root, and skips what the
+// SyncTree makes root, the entries that lead to it, and the files and directories in it durable. It follows no link below root, and skips what the
 // process may not read. open is os.Open or a vfs.FS's OpenDir, which also open a file.
 func SyncTree[File syncCloser](open func(string) (File, error), root string) error {
 	syncPath := func(path string) error {
-		if err := SyncDirectory(open, path); !errors.Is(err, fs.ErrPermission) {
+		// A read-only file system, which may hold a parent of root, answers EINVAL or EROFS.
+		if err := SyncDirectory(open, path); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 		return nil
@@ -171,7 +172,17 @@ func SyncTree[File syncCloser](open func(string) (File, error), root string) err
 			return err
 		}
 	})
-	return cmp.Or(err, syncPath(root+string(filepath.Separator)+".."))
+	absolute, absoluteErr := filepath.Abs(root)
+	resolved, resolveErr := filepath.EvalSymlinks(absolute)
+	if err = cmp.Or(err, absoluteErr, resolveErr); err != nil {
+		return err
+	}
+	for _, path := range []string{absolute, resolved} {
+		for ; path != filepath.Dir(path) && err == nil; path = filepath.Dir(path) {
+			err = syncPath(filepath.Dir(path))
+		}
+	}
+	return err
 }
 
 // CreateDirectory is os.MkdirAll, and also makes the entry of path, and of each new parent, durable.

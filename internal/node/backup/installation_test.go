@@ -24,11 +24,14 @@ import (
 
 // requireSyncBeforeAcceptance checks that a replica syncs every copied file and directory, and does not start if it cannot.
 func requireSyncBeforeAcceptance(t *testing.T, replicaDirectory string) {
-	unsynced := map[string]bool{filepath.Dir(replicaDirectory): true}
+	unsynced := map[string]bool{filepath.Dir(replicaDirectory): true, filepath.Dir(filepath.Dir(replicaDirectory)): true}
 	require.NoError(t, filepath.WalkDir(replicaDirectory, func(path string, _ fs.DirEntry, err error) error {
 		unsynced[path] = true
 		return err
 	}))
+	statePath, linkTarget := filepath.Join(provision.GetDataDirectory(replicaDirectory), provision.StateDirectory), filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.Rename(statePath, linkTarget))
+	require.NoError(t, os.Symlink(linkTarget, statePath))
 	var syncErr error = errorfs.ErrInjected
 	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind != errorfs.OpFileSync {

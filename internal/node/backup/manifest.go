@@ -21,10 +21,12 @@ import (
 // manifestFile lists the files of a restored data directory with their checksums, until its replica first starts.
 const manifestFile = "RESTORED"
 
+var storeDirectories = []string{provision.LogDirectory, provision.StateDirectory, provision.BodiesDirectory, provision.HeadersDirectory}
+
 // computeChecksums returns the checksum of each file in the stores of dataDirectory, by its relative path.
 func computeChecksums(dataDirectory string) (map[string]uint64, error) {
 	checksums := map[string]uint64{}
-	for _, store := range []string{provision.LogDirectory, provision.StateDirectory, provision.BodiesDirectory, provision.HeadersDirectory} {
+	for _, store := range storeDirectories {
 		err := fs.WalkDir(os.DirFS(dataDirectory), store, func(name string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
@@ -89,7 +91,13 @@ func AcceptRestoredFiles(fileSystem vfs.FS, replicaDirectory string) error {
 			return fmt.Errorf("%s differs from what bcr restore wrote, for example in %s: move that directory away, and copy the restored one again", dataDirectory, name)
 		}
 	}
-	for _, root := range []string{dataDirectory, replicaDirectory} { // The first may be a link.
+	roots := []string{replicaDirectory, dataDirectory} // Each may be a link.
+	for _, store := range storeDirectories {
+		if path := filepath.Join(dataDirectory, store); filesystem.MayExist(path) {
+			roots = append(roots, path)
+		}
+	}
+	for _, root := range roots {
 		if err := filesystem.SyncTree(fileSystem.OpenDir, root); err != nil {
 			return fmt.Errorf("sync the restored files: %w", err)
 		}
