@@ -103,3 +103,13 @@
 - **Cost:** a member without a majority also ends `add` if its oldest missing body fails for 45 s while others arrive.
 - **Failed attempt:** new bodies still restarted the 45 s of a member that reached only a minority (`add-hangs-under-load-on-minority`). Only its oldest missing body now counts
   (`TestBodyOutsideAReachableMinorityCountsAsBlockedWhileNewBodiesAreStored`).
+
+## A disk that fails or hangs during the copy
+
+- **Found by:** an independent tester, which was a model.
+- **Reproduction:** `add-hangs-on-disk-that-fails-during-copy`.
+- **Symptom:** `add` was silent after 130 s if the member's disk began to fail during the copy of bodies, or hung.
+- **Cause:** the error of a closed body index did not count as a stall, a hung write never returned, and a starting replica did not report a hung log.
+- **Fix:** the copy counts as blocked, and ends, once the log on the same disk fails or has hung for 3 s.
+- **Tests:** `TestCopyOnAFailedDiskCountsAsBlocked` and `TestCheckLogFailsOnAStartingReplicaWhoseLogHangs`.
+- **Cost:** a failed log write can restart a pass of the copy, which keeps its stored bodies.

@@ -50,6 +50,8 @@ type Status struct {
 	isWaitingForReplies bool
 	// isRecoveryRefused reports that recovery can never finish with this disk.
 	isRecoveryRefused bool
+	// isLogWriteHung reports that a write of the log has taken unresponsiveTimeout. Refusal omits that during the start.
+	isLogWriteHung bool
 }
 
 // GetStatus returns the present status.
@@ -72,6 +74,7 @@ func (c *Core) GetStatus() Status {
 		repeatedSnapshotErr: c.installation.getRepeatedFailure(),
 		isWaitingForReplies: c.startup.recovery != nil && c.startup.recovery.IsWaitingForReplies(),
 		isRecoveryRefused:   c.startup.recovery != nil && c.startup.recovery.GetRefusal() != nil,
+		isLogWriteHung:      c.disk.getWriteDuration() >= unresponsiveTimeout && !c.wasRecentlyPaused(),
 	}
 }
 
@@ -82,6 +85,8 @@ func (s Status) IsRecovering() bool { return s.Role == bcrv1.ReplicaRole_REPLICA
 // Raft does not run during recovery or the copy of a snapshot, which need no leader.
 func (s Status) CheckLog() error {
 	switch {
+	case s.isLogWriteHung:
+		return apierror.New(apierror.StorageFailure, "the disk of replica %d is stalled", s.ID)
 	case apierror.ReasonOf(s.Refusal) == apierror.StorageFailure, s.isWaitingForReplies, s.isRecoveryRefused:
 		return s.Refusal
 	case s.LeaderID == raft.None && !s.IsRecovering():

@@ -181,6 +181,15 @@ func TestReadIsRefusedIfOnlyItsRepliesAreLost(t *testing.T) {
 	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(read.err))
 }
 
+func TestCheckLogFailsOnAStartingReplicaWhoseLogHangs(t *testing.T) {
+	c := startCluster(t, 5)
+	_, followers := c.getRoles()
+	followers[0].logStalledUntil = time.Hour
+	followers[0].restartWithDisk(followers[0].disk)
+	c.runFor(10 * time.Second)
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(followers[0].getStatus().CheckLog()))
+}
+
 func TestStallOfAllDisksCausesNoElection(t *testing.T) {
 	c := startCluster(t, 5)
 	leader, followers := c.getRoles()

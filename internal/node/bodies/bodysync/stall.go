@@ -1,6 +1,7 @@
 package bodysync
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -46,6 +48,36 @@ func (s *Syncer) checkRecovery() error {
 		return apierror.New(blockedReason, "%v", err)
 	}
 	return apierror.New(apierror.Recovering, "replica %d is recovering its log", s.config.Transport.ID())
+}
+
+// copyUnlessDiskFails is copyAllBodies, but fails with errLogBlocked if the log shows that the disk fails or hangs. A write
+// to that disk may never return, and the store's other errors do not say that they last.
+func (s *Syncer) copyUnlessDiskFails(ctx context.Context, options copyOptions) error {
+	checkDisk := func() error {
+		if s.config.CheckLog != nil {
+			if err := s.config.CheckLog(); apierror.ReasonOf(err) == apierror.StorageFailure {
+				return fmt.Errorf("%w: %w", errLogBlocked, err)
+			}
+		}
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, s.config.FetchTimeout) == nil {
+			if err := checkDisk(); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	err := s.copyAllBodies(ctx, options)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, errLogBlocked) {
+		return cause
+	}
+	if err != nil {
+		return errors.Join(err, checkDisk())
+	}
+	return nil
 }
 
 // isConnected accepts any lane, and overdue heartbeats, because a copy that saturates a link delays them and drops connections.

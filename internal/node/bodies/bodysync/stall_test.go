@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -167,4 +168,38 @@ func TestBodyOutsideAReachableMinorityCountsAsBlockedWhileNewBodiesAreStored(t *
 	_, err := receiver.handleComplete(t.Context(), 2, make([]byte, 8))
 	require.ErrorIs(t, err, errNoMajority)
 	require.Equal(t, blockedReason, apierror.ReasonOf(err))
+}
+
+func TestReplicaThatRefusesToJoinNeitherTakesNorDeletesABody(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	orphanID := common.Hash{1}
+	require.NoError(t, receiver.config.Store.Put(t.Context(), orphanID, []byte{1}, 0))
+	receiver.isDiskFull.Store(true) // A failed write closes the segment, and only a closed one loses its orphans.
+	require.Error(t, receiver.config.Store.Put(t.Context(), common.Hash{2}, []byte{1}, 0))
+	receiver.isDiskFull.Store(false)
+	cluster.sealClaim()
+	isRecovering := true
+	receiver.config.IsRecovering = func() bool { return isRecovering }
+	receiver.config.CheckLog = func() error { return errors.New("its data directory is from an earlier epoch") }
+	request := make([]byte, putHeaderBytes+1)
+	for _, isRecovering = range []bool{true, false} {
+		require.NoError(t, receiver.deleteOrphans(t.Context()))
+		require.Equal(t, isRecovering, receiver.hasBody(Reference{ClaimID: orphanID}))
+		_, err := receiver.handlePut(t.Context(), 2, request)
+		require.Equal(t, isRecovering, apierror.ReasonOf(err) == apierror.Recovering)
+	}
+}
+
+func TestCopyOnAFailedDiskCountsAsBlocked(t *testing.T) {
+	receiver := newCluster(t).replicas[1]
+	receiver.config.FetchTimeout = time.Millisecond
+	receiver.config.CheckLog = func() error { return apierror.New(apierror.StorageFailure, "the disk is stalled") }
+	require.NoError(t, receiver.copyLock.Acquire(t.Context(), 1)) // A copy whose write hangs holds the lock.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := receiver.handleComplete(ctx, 2, make([]byte, 8))
+	require.ErrorContains(t, err, "the disk is stalled")
+	require.Equal(t, blockedReason, apierror.ReasonOf(err))
+	require.NoError(t, ctx.Err())
 }
