@@ -10,5 +10,7 @@
   `TestLogThatCannotBeRefilledWaitsForEveryVoterIfItWasTheNewest` writes 80 entries, because with 40 the lost record had none that the intact logs lacked.
 - **Failed attempt:** that refill first ran only if too few witnesses replied. Otherwise the replica dropped its kept entries, which could be the last copy of an acknowledged transfer
   (`recovery-skips-uncommitted-refill-and-loses-transfer`). It now runs whenever it is possible, and the others wait for it (`TestLastCopyOfAnEntryIsKeptIfOnlyUncommittedEntriesCanRefillItsLog`).
+- **Failed attempt:** the others then waited for ever if the only such log was a deposed leader's, which lacked a committed entry (`stale-minority-log-deadlocks-refill`).
+  That answer now ends the refill (`TestStaleLogThatLacksACommittedEntryDoesNotProlongARefill`).
 - **Cost:** none in normal operation.
 - **Limit:** a log stays empty if no intact one has its lost entries, or has them only as uncommitted entries before those of a later term.

@@ -84,6 +84,11 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 // handleMismatch processes the reply of a source that lacks the last committed entry. Either the source has lost its log since it
 // was chosen, or one of the two logs precedes a vouch that gave up entries.
 func (p *Procedure) handleMismatch(from uint64, reply *pb.FetchReply) {
+	if p.refillsUncommitted { // That source was chosen for its uncommitted entries, which may be a deposed leader's.
+		p.isTailStale = reply.GetLastTerm() == p.GetRefillTail().Term
+		p.abandonSource(from)
+		return
+	}
 	if reply.GetLastTerm() <= p.log.GetLast().Term {
 		p.abandonSource(from)
 		return

@@ -124,6 +124,8 @@ type Procedure struct {
 	isFetchStalled bool
 	// suffix is nil unless the log has lost an older record, and has not been refilled.
 	suffix *raftlog.Suffix
+	// isTailStale reports that a log which suffix can extend lacks a committed entry, so it cannot refill this one.
+	isTailStale bool
 	// isGenesisConfirmed is set by ConfirmGenesisFile.
 	isGenesisConfirmed bool
 	// isLogEpochConfirmed is set by ConfirmLogEpoch.

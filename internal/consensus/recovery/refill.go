@@ -17,7 +17,7 @@ func (p *Procedure) GetRefillIndex() uint64 {
 
 // GetRefillTail returns the last entry from which the log can be made complete with uncommitted entries, or the zero value.
 func (p *Procedure) GetRefillTail() raftlog.EntryID {
-	if !p.hasSuffix() {
+	if !p.hasSuffix() || p.isTailStale {
 		return raftlog.EntryID{}
 	}
 	return p.suffix.GetRefillTail()
@@ -93,7 +93,7 @@ func (p *Procedure) refillLog() {
 		return
 	}
 	sources := p.selectSources().excludeReplies(func(reply *pb.ProbeReply) bool {
-		return reply.GetCommitIndex() <= p.log.CommitIndex && !offersTail(reply, p.suffix.GetRefillTail())
+		return reply.GetCommitIndex() <= p.log.CommitIndex && !offersTail(reply, p.GetRefillTail())
 	})
 	if source := sources.findCopySource(p.failureCounts); source != 0 {
 		p.isRefilling, p.refillsUncommitted = true, sources[source].GetCommitIndex() <= p.log.CommitIndex

@@ -86,6 +86,33 @@ func TestLastCopyOfAnEntryIsKeptIfOnlyUncommittedEntriesCanRefillItsLog(t *testi
 	}
 }
 
+func TestStaleLogThatLacksACommittedEntryDoesNotProlongARefill(t *testing.T) {
+	c := startCluster(t, 5)
+	c.runFor(3 * time.Second)
+	leader, followers := c.getRoles()
+	damaged, majority := followers[0], followers[1:]
+	c.partitionNetwork(leader, damaged)
+	for range 15 {
+		c.proposeTransfer(leader)
+		c.runFor(10 * time.Millisecond)
+	}
+	c.waitUntil("the majority has a leader", func() bool { return slices.ContainsFunc(majority, (*host).isLeader) })
+	index := c.requireWrite(majority[slices.IndexFunc(majority, (*host).isLeader)])
+	for _, stopped := range c.hosts {
+		stopped.cutPower()
+	}
+	c.healNetwork()
+	majority[0].appendTornRecord()
+	names, err := damaged.disk.log.List("/log")
+	require.NoError(t, err)
+	damaged.damageRecord(slices.Max(names), findLastButOne)
+	log, _ := damaged.openLog()
+	require.Greater(t, log.TakeSuffix().GetRefillIndex(), index)
+	c.discoveringUntil = c.now + 2*electionTimeout // The damaged log then has every reply when it decides.
+	c.startHosts()
+	require.Greater(t, c.requireWrite(damaged), index)
+}
+
 func TestLogsThatLostARecordNearTheirEndAreRefilledWithUncommittedEntries(t *testing.T) {
 	for _, lastWriteCount := range []int{0, 1} {
 		c := startCluster(t, 5)
