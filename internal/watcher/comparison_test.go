@@ -58,6 +58,17 @@ func TestIndexOfAnotherChainIsNotFaultyForLackingAMember(t *testing.T) {
 	})
 }
 
+func TestSecondIndexOfAnotherChainDoesNotHoldTheWatermark(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		forked := f.addIndex()
+		forked.missingHeight = 2
+		forked.checkpoint.Store(new(newEmptyFork(headHeight).SignCheckpoint(headHeight).Checkpoint))
+		f.sealClaim(statusOpen, 2, 2)
+		f.startWatcher()
+		f.requireOutcome(1)
+	})
+}
+
 func TestClaimIsRefutedOnceAForkedIndexIsReplaced(t *testing.T) {
 	for _, hasKey := range []bool{false, true} {
 		runWithFixture(t, func(f *fixture) {

@@ -57,6 +57,8 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			}
 		}
 		switch {
+		case failures[i].isComplete: // Another index has counted too few.
+			s.countCheckedClaims(1)
 		case sealed.status == statusVoid, sealed.isSettled() && undercountingIndex != nil:
 		case sealed.isSettled() && batch.kind != settledWork:
 			result.settled = append(result.settled, sealed)
