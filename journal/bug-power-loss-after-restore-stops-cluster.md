@@ -9,4 +9,6 @@
 - **The same mistake elsewhere:** `bcr restore` did not sync the removal of the replaced state, which a power loss brought back, so the copy failed its manifest
   (`restore-does-not-sync-removed-generation`, `TestPowerLossBringsNoReplacedGenerationBack`).
 - **Failed attempt:** syncing one parent, and no linked store (`restore-sync-misses-new-parents-and-linked-state`).
+- **Failed attempt:** finding the parents by their names failed below a linked working directory (`restored-replica-does-not-start-with-relative-path`,
+  `TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory`).
 - **Cost:** that start waits until the copy is on the disk.

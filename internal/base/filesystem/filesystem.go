@@ -167,20 +167,19 @@ func SyncTree[File syncCloser](open func(string) (File, error), root string) err
 		case errors.Is(err, fs.ErrPermission):
 			return nil
 		case err == nil && (entry.IsDir() || entry.Type().IsRegular()):
-			return syncPath(filepath.Join(root, name))
+			return syncPath(root + "/" + name)
 		default:
 			return err
 		}
 	})
-	absolute, absoluteErr := filepath.Abs(root)
-	resolved, resolveErr := filepath.EvalSymlinks(absolute)
-	if err = cmp.Or(err, absoluteErr, resolveErr); err != nil {
-		return err
-	}
-	for _, path := range []string{absolute, resolved} {
-		for ; path != filepath.Dir(path) && err == nil; path = filepath.Dir(path) {
-			err = syncPath(filepath.Dir(path))
+	// Only the kernel resolves ".." after a link, so the path is never cleaned.
+	for path := root; err == nil; path += "/.." {
+		child, childErr := os.Stat(path)
+		parent, parentErr := os.Stat(path + "/..")
+		if childErr != nil || parentErr != nil || os.SameFile(child, parent) {
+			break // The process may not search this directory, or it is the root of the file system.
 		}
+		err = syncPath(path + "/..")
 	}
 	return err
 }

@@ -44,3 +44,13 @@ func TestDirectoryHasOneLockAtATime(t *testing.T) {
 		require.NoError(t, lock.Close())
 	}
 }
+
+func TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory(t *testing.T) {
+	root, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	for _, name := range []string{"working", "replica"} {
+		require.NoError(t, os.Mkdir(filepath.Join(root, name), 0o700))
+	}
+	require.NoError(t, os.Symlink(filepath.Join(root, "working"), link))
+	t.Chdir(link)
+	require.NoError(t, filesystem.SyncTree(os.Open, "../replica"))
+}
