@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/pem"
 	"path/filepath"
 	"testing"
 	"time"
@@ -129,5 +130,36 @@ func TestGatewaySealsThroughoutAuthorityRotation(t *testing.T) {
 			target.stop()
 			target = cluster.runGateway(1, gatewayURL)
 		}
+	})
+}
+
+func TestEarlyRetirementOnOneReplicaKeepsTheQuorum(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		cluster.addAuthority()
+		for index := range cluster.urls {
+			cluster.restartReplicas(index)
+		}
+		require.NoError(t, getError(provision.RotateCertificates(cluster.Layout)))
+		for index := range 3 { // The other two keep their old certificates.
+			cluster.restartReplicas(index)
+		}
+		require.NoError(t, getError(provision.RetireAuthorities(cluster.Layout)))
+		cluster.stopReplica[0]()
+		cluster.startReplica[0]()
+		time.Sleep(5 * time.Second)
+		request, _ := cluster.draftClaim(inlineHistory).signRequest()
+		require.NoError(t, getError(cluster.newDirectClient(1).SubmitClaim(t.Context(), request)))
+	})
+}
+
+func TestAgeOfAnAuthorityDoesNotDependOnTheOrderOfTheFile(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		time.Sleep(2 * time.Second)
+		document := cluster.addAuthority()
+		expected := cluster.dialAsReplica(4, 1).ListTrustedAuthorities()
+		newer, older := pem.Decode([]byte(document.CACertificate))
+		document.CACertificate = string(older) + string(pem.EncodeToMemory(newer))
+		require.NoError(t, document.Save(filepath.Join(cluster.Layout.ReplicaDirectory(5), "genesis.json")))
+		require.Equal(t, expected, cluster.dialAsReplica(5, 0).ListTrustedAuthorities())
 	})
 }

@@ -9,10 +9,14 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 )
 
-// methodListAuthorities returns the concatenated hashes of the certificate authorities that the replica trusts.
+// methodListAuthorities returns one byte, which is 1 if the replica has recovered, and the hashes of the certificate authorities that it trusts.
 const methodListAuthorities = "authority.list"
 
-func (s *Server) handleListAuthorities(context.Context, uint64, []byte) (response []byte, _ error) {
+func (s *Server) handleListAuthorities(context.Context, uint64, []byte) ([]byte, error) {
+	response := []byte{0}
+	if s.config.Replica.GetStatus().Recovered {
+		response[0] = 1
+	}
 	for _, hash := range s.config.Transport.ListTrustedAuthorities() {
 		response = append(response, hash[:]...)
 	}
@@ -27,13 +31,16 @@ func (s *Server) handleListAuthorities(context.Context, uint64, []byte) (respons
 func (s *Server) monitorAuthorities(ctx context.Context) {
 	endpoint := s.config.Transport
 	for len(endpoint.ListTrustedAuthorities()) > 1 {
-		responses, hasMajority := s.pollMembers(ctx, methodListAuthorities, nil, func(response []byte) bool { return len(response)%sha256.Size == 0 })
+		responses, hasMajority := s.pollMembers(ctx, methodListAuthorities, nil, func(response []byte) bool { return len(response)%sha256.Size == 1 })
 		if ctx.Err() != nil {
 			return
 		}
 		for _, response := range responses {
+			if response[0] == 0 && s.config.Replica.GetStatus().Refusal == nil {
+				continue // That member may have retired an authority early, and this replica's quorum may rest on it.
+			}
 			var hashes []transport.AuthorityHash
-			for hash := range slices.Chunk(response, sha256.Size) {
+			for hash := range slices.Chunk(response[1:], sha256.Size) {
 				hashes = append(hashes, transport.AuthorityHash(hash))
 			}
 			if endpoint.RetireAuthoritiesBefore(hashes) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -24,7 +25,9 @@ type authority struct {
 }
 
 func newAuthorities(identity *pki.PeerIdentity) (authorities []*authority) {
-	for _, certificate := range identity.ListAuthorities() {
+	compareAge := func(left, right *x509.Certificate) int { return right.NotBefore.Compare(left.NotBefore) }
+	// The operator may have reordered the file. Within one second, it has the newer authority first.
+	for _, certificate := range slices.SortedStableFunc(slices.Values(identity.ListAuthorities()), compareAge) {
 		authorities = append(authorities, &authority{hash: sha256.Sum256(certificate.Raw)})
 	}
 	return authorities
