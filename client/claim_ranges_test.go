@@ -173,6 +173,16 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.Empty(t, seals)
 	})
 
+	t.Run("whose window exceeds max_age, but which the series continues", func(t *testing.T) {
+		firstRun.Wallet, firstRun.ThroughHeight = common.Address{5}, new(series.GetDefinition().GetFirstHeight()-1)
+		f.claimHistory(t, f.source, firstRun)
+		limitedRun := resumedRun
+		limitedRun.Wallet, limitedRun.MaxAgeMs = firstRun.Wallet, firstRun.WindowMs/2
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, limitedRun)
+		require.ErrorIs(t, err, client.ErrRenewalDeferred)
+		require.Empty(t, seals)
+	})
+
 	t.Run("and after a final claim that follows it", func(t *testing.T) {
 		firstRun.Wallet, resumedRun.Wallet = common.Address{3}, common.Address{3}
 		lastBlock := client.History{Wallet: firstRun.Wallet, Filter: f.filter, FirstHeight: series.GetTipHeight(), ThroughHeight: new(headHeight - 1), IgnoresSeries: true}
@@ -273,6 +283,16 @@ func TestClaimHistoryDefersTheGapsBetweenLaterFinalClaims(t *testing.T) {
 		f.finalizeClaim(t, wallet, 16, 16)
 		require.Empty(t, resumeRun(t, wallet, 16))
 		require.Empty(t, resumeRun(t, wallet, 20))
+	})
+
+	t.Run("but not the gaps of older history", func(t *testing.T) {
+		wallet := common.Address{3}
+		sealOpenClaim(t, wallet, 0, 5)
+		for _, height := range []uint64{6, 10, 15} {
+			f.finalizeClaim(t, wallet, height, height)
+		}
+		history := client.History{Wallet: wallet, Filter: f.filter, ThroughHeight: new(uint64(20)), DefersRenewal: true}
+		require.Equal(t, []uint64{7, 20}, f.claimHistory(t, f.source, history))
 	})
 
 	t.Run("but not a gap before another open claim", func(t *testing.T) {

@@ -53,7 +53,7 @@ func (a *Account) findRenewal(
 				return renewal, err
 			}
 		}
-		renewedClaim, err := a.findRenewedClaim(ctx, history, registry, gap.GetFromHeight())
+		renewedClaim, err := a.findRenewedClaim(ctx, history, registry, gaps[:index+1], gap.GetThroughHeight() == scope.ThroughHeight)
 		if err != nil {
 			return renewal, err
 		}
@@ -65,30 +65,36 @@ func (a *Account) findRenewal(
 	return renewal, nil
 }
 
-// findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before
-// fromHeight or was sealed before that height was attested. Any earlier one qualifies if only a series covers some height between
-// it and fromHeight. It returns nil if there is none. A claim that becomes final too late for MaxAgeMs never qualifies.
-func (a *Account) findRenewedClaim(ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, fromHeight uint64) (*bcrv1.Claim, error) {
+// findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before the last of
+// gaps or was sealed before that gap was attested. If the gap has the newest heights, any earlier claim qualifies if only a series covers
+// some height between the two, and no other gap lies there. It returns nil if there is none. A claim that becomes final too late for
+// MaxAgeMs qualifies only if a series continues it.
+func (a *Account) findRenewedClaim(
+	ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, gaps []*bcrv1.HeightRange, hasNewestHeights bool,
+) (*bcrv1.Claim, error) {
+	fromHeight, earlierGaps := gaps[len(gaps)-1].GetFromHeight(), gaps[:len(gaps)-1]
 	open, err := a.listOpenClaims(ctx, history, len(history.Filter.Terms()))
 	if err != nil {
 		return nil, err
 	}
 	newWindowMs := max(cmp.Or(history.WindowMs, history.MinWindowMs), registry.GetLimits().GetMinWindowMs())
-	open = slices.DeleteFunc(open, func(sealed *bcrv1.SealedClaim) bool {
+	timely := slices.DeleteFunc(slices.Clone(open), func(sealed *bcrv1.SealedClaim) bool {
 		ageMs := uint64(max(time.Now().UnixMilli()-int64(sealed.GetThroughTimestamp())*1000, 0))
 		isLate := ageMs+sealed.GetRemainingWindowMs() > history.MaxAgeMs
 		return isLate && newWindowMs < min(history.MaxAgeMs, sealed.GetClaim().GetWindowMs()) // Otherwise a new claim is no better.
 	})
-	for _, sealed := range slices.Backward(open) {
+	for _, sealed := range slices.Backward(timely) {
 		if sealed.GetClaim().GetScope().GetThroughHeight()+1 == fromHeight || sealed.GetCheckpoint().GetHeight() < fromHeight {
 			return sealed.GetClaim(), nil
 		}
 	}
 	// An earlier run has left the blocks after a series' tip to that series, although they were attested.
 	for _, sealed := range slices.Backward(open) {
-		if sealed.GetClaim().GetScope().GetThroughHeight() < fromHeight {
+		throughHeight := sealed.GetClaim().GetScope().GetThroughHeight()
+		isLaterGap := func(gap *bcrv1.HeightRange) bool { return gap.GetThroughHeight() > throughHeight }
+		if hasNewestHeights && throughHeight+1 < fromHeight && !slices.ContainsFunc(earlierGaps, isLaterGap) {
 			history.IgnoresSeries = true
-			between := claim.Scope{Filter: history.Filter, FromHeight: sealed.GetClaim().GetScope().GetThroughHeight() + 1, ThroughHeight: fromHeight - 1}
+			between := claim.Scope{Filter: history.Filter, FromHeight: throughHeight + 1, ThroughHeight: fromHeight - 1}
 			gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &between, a.Address()))
 			if err != nil || len(gaps.GetRanges()) == 0 {
 				return nil, err

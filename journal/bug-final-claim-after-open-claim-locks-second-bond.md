@@ -12,3 +12,6 @@
 - **Cost:** up to three more reads for each such gap. Not measured. A gap of older history that directly follows an open claim of the account now also waits
   until that claim is final, unless `--through-height` is set or the two have too many members for one claim.
 - **Failed attempts:** the first fix (314b5bb) still claimed a gap before a series. So `bcr series add` between two runs locked a second bond, as a tester had suspected.
+
+The fix at first deferred too much. Go took gaps of older history for the blocks after a series (`resumed-book-claims-one-gap-in-each-run`, `resumed-book-skips-gap-between-series`), and
+TypeScript a gap between two open claims (`typescript-plan-defers-gap-between-open-claims`). The tests are `TestClaimHistoryDefersTheGapsBetweenLaterFinalClaims` and "a gap between two open claims".

@@ -6,4 +6,5 @@
 - **Cause:** any open claim of the account deferred the renewal, even one that did not count.
 - **Fix:** a claim defers no renewal if its last block will be older than `max_age` when it is final, and a new claim would have a shorter window.
 - **Test:** `TestClaimHistoryDefersNoRenewalForAClaimThatIsTooLate`.
+- **Failed attempt:** a claim that a series continues also counted as late (`history-claim-before-series-counts-as-late`, `TestClaimHistoryDefersTheBlocksAfterASeries`).
 - **Cost:** the renewal locks its bond beside that of the late claim.

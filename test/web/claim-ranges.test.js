@@ -141,6 +141,30 @@ test("a plan covers the ranges that GetGaps has merged around an open claim of t
   assert.equal((await account.submitPlan(plan)).length, 2);
 });
 
+// Expected to fail: the plan should have the heights from 0 and from 21. The test passes while it has neither.
+test("TestKnownIssuePlanOmitsGapAroundWeakerOpenClaim", async () => {
+  const account = createFundedAccount();
+  await sealOpenClaim(account, policy, 5n, 20n);
+  assert.deepEqual(listFromHeights(await account.planClaims(source, { policy, bond: 1000n })), []);
+});
+
+test("a gap between two open claims is not one of the newest blocks", async () => {
+  const account = createFundedAccount();
+  const borrows = { ...getBuiltinPolicy("borrows", 1n), maxAgeMs: 10n ** 13n };
+  const plan = await account.planClaims(source, { policy: borrows, windowMs: 3_600_000n });
+  const [prepared] = plan.claims;
+  for (const heights of [{ throughHeight: 10n }, { fromHeight: 20n }])
+    await account.submitPlan({ ...plan, claims: [{ ...prepared, scope: { ...prepared.scope, ...heights } }] });
+  // No new block may open a gap after the second claim, so the plan gets a registry that stays at its last height.
+  const state = await client.registry.getRegistry({});
+  const pinned = new Client(cluster);
+  pinned.registry.getRegistry = async () => ({
+    ...state,
+    checkpoint: { ...state.checkpoint, height: prepared.scope.throughHeight },
+  });
+  assert.deepEqual(listFromHeights(await new Account(pinned, account.signer).planClaims(source, { policy: borrows })), [11n]);
+});
+
 test("final claims within the blocks after an open claim cost no second bond", async () => {
   const account = createFundedAccount();
   // No series has these terms, and with this max_age no block of the chain is overdue.

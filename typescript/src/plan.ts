@@ -26,6 +26,7 @@ import { getMaxAgeMs, listTimelyClaims, type Replacement } from "./timely-claims
 const bytesPerMinBond = 4096;
 /** The last of so many ranges from GetGaps may span further ones, and the covered heights between them. */
 const maxGapRangeCount = 16;
+const zeroAddress = `0x${"0".repeat(40)}`;
 const maxBond = 2n ** 64n - 1n;
 
 export type Source = ServiceClient<typeof SourceService> & {
@@ -200,7 +201,8 @@ async function listNewestRanges(
     const throughHeight = index < ranges.length ? ranges[index].fromHeight - 1n : headHeight;
     const between = { fromHeight: ranges[index - 1].throughHeight + 1n, throughHeight };
     if (between.fromHeight > throughHeight) continue;
-    if ((await listGapsWithin(client, { wallet, policy, ignoresSeries: true }, between)).length > 0) break;
+    const finalQuery = { wallet, account: zeroAddress, policy, ignoresSeries: true }; // That account has no open claim.
+    if ((await listGapsWithin(client, finalQuery, between)).length > 0) break;
   }
   return ranges.slice(index);
 }
