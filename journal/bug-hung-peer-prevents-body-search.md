@@ -8,5 +8,6 @@
 - **Cost:** such a fetch can take a second timeout. If the only holders are behind a link that is too slow for the first attempt, the majority reads its segments without need.
 - **Failed attempts:** none.
 
-The hung peer at first doubled the timeout of each step of a long search, so `bcr backup` saw no progress for 30 s and failed (`backup-ends-body-search-beside-hung-peer`).
-The timeout no longer doubles during a search (`TestPeerThatTimesOutDoesNotLengthenTheStepsOfASearch`).
+Hung peers made each step of a long search last over 30 s, so `bcr backup` saw no progress and failed (`backup-ends-body-search-beside-hung-peer`, `backup-ends-body-search-beside-two-hung-peers`).
+A replica now reports progress while it fetches a body that it lacks (`TestBackupReportsProgressDuringLongStepsOfASearch`). If its own disk hangs during that fetch, the backup leaves it only after 20 minutes.
+Not doubling the timeout during a search came first, and was undone: a slow holder was then never read (`slow-holder-is-not-read-until-search-ends`).

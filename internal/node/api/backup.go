@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/node/backup"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
@@ -19,6 +20,8 @@ const (
 	backupChunkBytes = 64 << 10
 	// backupProgressInterval is the time after which a backup that advances without filling a chunk sends an empty one.
 	backupProgressInterval = time.Second
+	// maxFetchStepDuration exceeds the timeouts of one fetch from a minority of hung peers. A longer step means a hung local disk.
+	maxFetchStepDuration = 20 * time.Minute
 )
 
 // StreamBackup implements AdminService. It holds one view throughout, which delays no write but keeps the
@@ -32,14 +35,11 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 			if sender.sentSequence, err = view.FindClaim(reference.ClaimID); err != nil {
 				return nil, err
 			}
-			for {
-				if body, err = s.config.Bodies.GetBody(ctx, reference); !bodystore.IsSearchIncomplete(err) || ctx.Err() != nil {
-					return body, err
-				}
-				if err := sender.sendChunk(nil); err != nil { // Each step of the search counts as progress.
-					return nil, err
-				}
+			if body, err = s.config.Bodies.GetLocalBody(reference.ClaimID); err == nil {
+				return body, nil
 			}
+			fetchBody := func(ctx context.Context) ([]byte, error) { return s.config.Bodies.GetBody(ctx, reference) }
+			return waitForFetch(ctx, fetchBody, func() error { return sender.sendChunk(nil) })
 		}
 		return backup.BuildReport(view), backup.Write(ctx, progressWriter{writer, sender}, s.config.Genesis, view, getBody)
 	})
@@ -50,6 +50,39 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 		return err
 	}
 	return stream.Send(&bcrv1.StreamBackupResponse{Report: report})
+}
+
+// waitForFetch repeats fetchBody until the replicas' search has ended. One step can wait for several peers, so it calls
+// reportProgress meanwhile.
+func waitForFetch(ctx context.Context, fetchBody func(context.Context) ([]byte, error), reportProgress func() error) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		body []byte
+		err  error
+	}
+	steps := make(chan result, 1)
+	runStep := func() {
+		body, err := fetchBody(ctx)
+		steps <- result{body, err}
+	}
+	go runStep()
+	for ticks, timeout := time.Tick(backupProgressInterval), time.NewTimer(maxFetchStepDuration); ; {
+		select {
+		case step := <-steps:
+			if !bodystore.IsSearchIncomplete(step.err) || ctx.Err() != nil {
+				return step.body, step.err
+			}
+			timeout.Reset(maxFetchStepDuration)
+			go runStep()
+		case <-ticks:
+			if err := reportProgress(); err != nil {
+				return nil, err
+			}
+		case <-timeout.C:
+			return nil, apierror.New(apierror.Unavailable, "the fetch of a body did not advance for %v", maxFetchStepDuration)
+		}
+	}
 }
 
 // backupWriter sends what is written to it as chunks, until the server drains.

@@ -102,13 +102,12 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 }
 
 // fetchForRepair is fetchBody with a timeout that doubles after each timeout for the same body, for a slow link.
-// It does not double during a search, whose steps are the progress that a backup reports.
 func (s *Syncer) fetchForRepair(ctx context.Context, reference Reference) ([]byte, error) {
 	timeoutCount, _ := s.repairTimeoutCounts.Get(reference.ClaimID)
 	body, err := s.fetchBody(ctx, reference, s.config.FetchTimeout<<timeoutCount)
 	if err == nil {
 		s.repairTimeoutCounts.Remove(reference.ClaimID)
-	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && !bodystore.IsSearchIncomplete(err) {
+	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		s.repairTimeoutCounts.Add(reference.ClaimID, min(timeoutCount+1, maxRepairTimeoutDoublings))
 	}
 	return body, err

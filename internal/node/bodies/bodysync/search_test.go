@@ -2,7 +2,6 @@ package bodysync
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -32,27 +31,6 @@ func TestPeerThatTimesOutDoesNotPreventTheSearch(t *testing.T) {
 	_, err := reader.fetchForRepair(t.Context(), absent)
 	require.Error(t, err)
 	require.NotErrorIs(t, err, errNoCopy, "replica 2 may have the body")
-}
-
-func TestPeerThatTimesOutDoesNotLengthenTheStepsOfASearch(t *testing.T) {
-	cluster := newCluster(t)
-	reader := cluster.replicas[1]
-	reader.config.FetchTimeout = 100 * time.Millisecond
-	cluster.replicas[2].config.Transport.HandleCall(methodGet, func(context.Context, uint64, []byte) ([]byte, error) {
-		<-t.Context().Done()
-		return nil, t.Context().Err()
-	})
-	cluster.replicas[3].config.Transport.HandleCall(methodGet, func(context.Context, uint64, []byte) ([]byte, error) {
-		return nil, apierror.New(apierror.Recovering, "%v", bodystore.ErrSearchIncomplete)
-	})
-	var reference Reference
-	require.Eventually(t, func() bool { // A stalled machine can make replica 3 time out too.
-		reference, _ = cluster.sealClaim()
-		_, err := reader.fetchForRepair(t.Context(), reference)
-		return errors.Is(err, context.DeadlineExceeded) && bodystore.IsSearchIncomplete(err)
-	}, 30*time.Second, time.Millisecond)
-	timeoutCount, _ := reader.repairTimeoutCounts.Get(reference.ClaimID)
-	require.Zero(t, timeoutCount)
 }
 
 func TestReadReportsAnIncompleteSearchOnlyIfAPeerDoes(t *testing.T) {
