@@ -113,3 +113,7 @@
 - **Fix:** the copy counts as blocked, and ends, once the log on the same disk fails or has hung for 3 s.
 - **Tests:** `TestCopyOnAFailedDiskCountsAsBlocked` and `TestCheckLogFailsOnAStartingReplicaWhoseLogHangs`.
 - **Cost:** a failed log write can restart a pass of the copy, which keeps its stored bodies.
+
+That fix missed the verification of `remove` (`remove-hangs-on-disk-that-fails-during-verification`, `TestVerificationOnAFailedDiskCountsAsBlocked`), and a fault of `bodies/` alone
+(`add-hangs-on-failed-body-store`, `TestFailedBodyStoreCountsAsBlocked`). A closed body index, or a write of 45 s, now counts as a stall too.
+It also took two short faults, with progress in between, for one long one (`add-ends-after-two-short-disk-stalls`, `TestDiskFaultAfterProgressStartsANewStall`).

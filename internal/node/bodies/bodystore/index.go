@@ -29,7 +29,8 @@ const (
 	segmentKeyPrefix   = 's' // + number of a segment not yet searched for orphans: uint64, its keep_until_index
 )
 
-var errIndexClosed = errors.New("the body index is closed")
+// ErrIndexClosed means that a failed write has closed the index, and the store could not open it again.
+var ErrIndexClosed = errors.New("the body index is closed")
 
 // progress describes the prefix of the segments that the index covers.
 type progress struct {
@@ -103,7 +104,7 @@ func (x *index) useDatabase(operation func(*pebble.DB) error) error {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.database == nil {
-		return errIndexClosed
+		return ErrIndexClosed
 	}
 	return operation(x.database)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
@@ -24,6 +23,7 @@ const (
 // isCopyBlocked reports whether repeating the copy that failed with err cannot finish it, until a replica or a disk recovers.
 func isCopyBlocked(err error) bool {
 	return errors.Is(err, errNoSpace) || errors.Is(err, errWriteFailed) || errors.Is(err, errNoMajority) || errors.Is(err, errLogBlocked) ||
+		errors.Is(err, bodystore.ErrIndexClosed) ||
 		errors.Is(err, errNoReachableCopy) && !errors.Is(err, bodystore.ErrSearchIncomplete) && !errors.Is(err, errStoreNotOpen)
 }
 
@@ -50,9 +50,9 @@ func (s *Syncer) checkRecovery() error {
 	return apierror.New(apierror.Recovering, "replica %d is recovering its log", s.config.Transport.ID())
 }
 
-// copyUnlessDiskFails is copyAllBodies, but fails with errLogBlocked if the log shows that the disk fails or hangs. A write
-// to that disk may never return, and the store's other errors do not say that they last.
-func (s *Syncer) copyUnlessDiskFails(ctx context.Context, options copyOptions) error {
+// runUnlessDiskFails runs work, but fails with errLogBlocked if the log shows that the disk fails or hangs. An operation on
+// that disk may never return, and the store's other errors do not say that they last.
+func (s *Syncer) runUnlessDiskFails(ctx context.Context, work func(context.Context) error) error {
 	checkDisk := func() error {
 		if s.config.CheckLog != nil {
 			if err := s.config.CheckLog(); apierror.ReasonOf(err) == apierror.StorageFailure {
@@ -61,23 +61,23 @@ func (s *Syncer) copyUnlessDiskFails(ctx context.Context, options copyOptions) e
 		}
 		return nil
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for wait.Sleep(ctx, s.config.FetchTimeout) == nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- work(ctx) }()
+	for checks := time.Tick(s.config.FetchTimeout); ; {
+		select {
+		case err := <-result:
+			if err != nil {
+				return errors.Join(err, checkDisk())
+			}
+			return nil
+		case <-checks:
 			if err := checkDisk(); err != nil {
-				cancel(err)
+				return err
 			}
 		}
-	}()
-	err := s.copyAllBodies(ctx, options)
-	if cause := context.Cause(ctx); err != nil && errors.Is(cause, errLogBlocked) {
-		return cause
 	}
-	if err != nil {
-		return errors.Join(err, checkDisk())
-	}
-	return nil
 }
 
 // isConnected accepts any lane, and overdue heartbeats, because a copy that saturates a link delays them and drops connections.

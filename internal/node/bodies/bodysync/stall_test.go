@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
@@ -202,4 +204,79 @@ func TestCopyOnAFailedDiskCountsAsBlocked(t *testing.T) {
 	require.ErrorContains(t, err, "the disk is stalled")
 	require.Equal(t, blockedReason, apierror.ReasonOf(err))
 	require.NoError(t, ctx.Err())
+}
+
+func TestDiskFaultAfterProgressStartsANewStall(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(2, 3)
+	cluster.waitForCopyResult(nil)
+	receiver.config.FetchTimeout = time.Millisecond
+	receiver.config.CheckLog = func() error { return apierror.New(apierror.StorageFailure, "the disk is stalled") }
+	require.NoError(t, receiver.copyLock.Acquire(t.Context(), 1))
+	for _, isBlocked := range []bool{false, true} {
+		_, err := receiver.handleComplete(t.Context(), 2, make([]byte, 8))
+		require.ErrorContains(t, err, "the disk is stalled")
+		require.Equal(t, isBlocked, apierror.ReasonOf(err) == blockedReason)
+	}
+}
+
+func TestVerificationOnAFailedDiskCountsAsBlocked(t *testing.T) {
+	receiver := newCluster(t).replicas[1]
+	receiver.config.FetchTimeout = time.Millisecond
+	receiver.config.CheckLog = func() error { return apierror.New(apierror.StorageFailure, "the disk is stalled") }
+	receiver.config.State = hungState{receiver.config.State, t.Context()}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	results := make(chan error, 1)
+	go func() {
+		_, err := receiver.handleComplete(ctx, 2, make([]byte, 16))
+		results <- err
+	}()
+	select {
+	case err := <-results:
+		require.Equal(t, blockedReason, apierror.ReasonOf(err))
+	case <-ctx.Done():
+		require.Fail(t, "the verification did not end")
+	}
+}
+
+// hungState is a State whose reads of the disk ignore the caller's context.
+type hungState struct {
+	State
+	testCtx context.Context
+}
+
+func (s hungState) ListBodies(uint64) ([]Reference, uint64, error) {
+	<-s.testCtx.Done()
+	return nil, 0, s.testCtx.Err()
+}
+
+func TestFailedBodyStoreCountsAsBlocked(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(2, 3)
+	var isHung atomic.Bool
+	released := make(chan struct{})
+	store, err := bodystore.Open(bodystore.Config{Directory: "/bodies", Logger: receiver.config.Logger, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isHung.Load() && operation.Kind == errorfs.OpFileWrite && operation.Path == firstSegmentPath {
+			<-released
+		}
+		return nil
+	}))})
+	require.NoError(t, err)
+	isHung.Store(true)
+	receiver.config.Store, receiver.config.StallTimeout = store, 10*time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for err = nil; !errors.Is(err, errWriteFailed) && ctx.Err() == nil; { // A stalled machine can fail the fetch first.
+		_, err = receiver.handleComplete(ctx, 2, make([]byte, 8))
+	}
+	close(released)
+	require.NoError(t, store.Close())
+	require.Equal(t, blockedReason, apierror.ReasonOf(err), "a write hangs")
+
+	_, err = receiver.handleComplete(t.Context(), 2, make([]byte, 8))
+	require.ErrorIs(t, err, bodystore.ErrIndexClosed)
+	require.Equal(t, blockedReason, apierror.ReasonOf(err))
 }

@@ -53,5 +53,6 @@ func (s *Syncer) verifyNextBodies(ctx context.Context, startIndex uint64) (isAtE
 		return false, err
 	}
 	s.verifier.sequence = lastSequence
+	s.copiedCount.Add(1)
 	return false, nil
 }
