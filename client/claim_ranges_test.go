@@ -183,6 +183,31 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.Empty(t, seals)
 	})
 
+	t.Run("but not once a final claim has replaced such a claim", func(t *testing.T) {
+		firstRun.Wallet, firstRun.ThroughHeight = common.Address{6}, new(series.GetDefinition().GetFirstHeight()-1)
+		f.claimHistory(t, f.source, firstRun)
+		replacement := client.History{Wallet: firstRun.Wallet, Filter: f.filter, ThroughHeight: firstRun.ThroughHeight, MaxAgeMs: firstRun.WindowMs / 2, IgnoresSeries: true}
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, replacement)
+		require.NoError(t, err)
+		_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
+		require.NoError(t, err)
+		limitedRun := resumedRun
+		limitedRun.Wallet, limitedRun.MaxAgeMs = firstRun.Wallet, replacement.MaxAgeMs
+		require.Len(t, f.claimHistory(t, f.source, limitedRun), 2)
+	})
+
+	t.Run("on both sides of a final claim", func(t *testing.T) {
+		firstRun.Wallet, firstRun.ThroughHeight = common.Address{7}, new(series.GetDefinition().GetFirstHeight()-1)
+		lastHeight := f.waitForHead(t, headHeight+3)
+		f.claimHistory(t, f.source, firstRun)
+		f.finalizeClaim(t, firstRun.Wallet, lastHeight-1, lastHeight-1)
+		dividedRun := resumedRun
+		dividedRun.Wallet, dividedRun.ThroughHeight = firstRun.Wallet, &lastHeight
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, dividedRun)
+		require.ErrorIs(t, err, client.ErrRenewalDeferred)
+		require.Empty(t, seals)
+	})
+
 	t.Run("and after a final claim that follows it", func(t *testing.T) {
 		firstRun.Wallet, resumedRun.Wallet = common.Address{3}, common.Address{3}
 		lastBlock := client.History{Wallet: firstRun.Wallet, Filter: f.filter, FirstHeight: series.GetTipHeight(), ThroughHeight: new(headHeight - 1), IgnoresSeries: true}

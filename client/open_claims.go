@@ -42,18 +42,24 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) ([]*b
 func (a *Account) findRenewal(
 	ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, scope claim.Scope, gaps []*bcrv1.HeightRange,
 ) (renewal gapGroup, _ error) {
-	between := scope
+	between, hasNewestHeights := scope, true
+	withoutSeries := history
+	withoutSeries.IgnoresSeries = true
 	for index, gap := range slices.Backward(gaps) {
 		if !history.DefersRenewal || gap.GetFromHeight() <= scope.FromHeight {
 			break
 		}
 		if between.FromHeight = gap.GetThroughHeight() + 1; between.FromHeight <= between.ThroughHeight {
-			uncovered, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &between, common.Address{})) // That account has no open claim.
-			if err != nil || len(uncovered.GetRanges()) > 0 {
+			if isCovered, err := a.isCoveredWithoutOpenClaims(ctx, history, registry, between); err != nil || !isCovered {
 				return renewal, err
 			}
+			hasOnlyFinalClaims, err := a.isCoveredWithoutOpenClaims(ctx, withoutSeries, registry, between)
+			if err != nil {
+				return renewal, err
+			}
+			hasNewestHeights = hasNewestHeights && hasOnlyFinalClaims
 		}
-		renewedClaim, err := a.findRenewedClaim(ctx, history, registry, gaps[:index+1], gap.GetThroughHeight() == scope.ThroughHeight)
+		renewedClaim, err := a.findRenewedClaim(ctx, history, registry, gaps[:index+1], hasNewestHeights)
 		if err != nil {
 			return renewal, err
 		}
@@ -65,10 +71,16 @@ func (a *Account) findRenewal(
 	return renewal, nil
 }
 
+// isCoveredWithoutOpenClaims reports whether final claims cover scope, together with series unless history ignores them.
+func (a *Account) isCoveredWithoutOpenClaims(ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, scope claim.Scope) (bool, error) {
+	gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &scope, common.Address{})) // That account has no open claim.
+	return err == nil && len(gaps.GetRanges()) == 0, err
+}
+
 // findRenewedClaim returns the latest open claim of this account, with every term of history, that ends just before the last of
-// gaps or was sealed before that gap was attested. If the gap has the newest heights, any earlier claim qualifies if only a series covers
+// gaps or was sealed before that gap was attested. If no series covers a later height, any earlier claim qualifies if only a series covers
 // some height between the two, and no other gap lies there. It returns nil if there is none. A claim that becomes final too late for
-// MaxAgeMs qualifies only if a series continues it.
+// MaxAgeMs qualifies only if a series continues it, and no final claim has replaced it.
 func (a *Account) findRenewedClaim(
 	ctx context.Context, history History, registry *bcrv1.GetRegistryResponse, gaps []*bcrv1.HeightRange, hasNewestHeights bool,
 ) (*bcrv1.Claim, error) {
@@ -93,6 +105,14 @@ func (a *Account) findRenewedClaim(
 		throughHeight := sealed.GetClaim().GetScope().GetThroughHeight()
 		isLaterGap := func(gap *bcrv1.HeightRange) bool { return gap.GetThroughHeight() > throughHeight }
 		if hasNewestHeights && throughHeight+1 < fromHeight && !slices.ContainsFunc(earlierGaps, isLaterGap) {
+			if !slices.Contains(timely, sealed) {
+				claimed := claim.Scope{Filter: history.Filter, FromHeight: sealed.GetClaim().GetScope().GetFromHeight(), ThroughHeight: throughHeight}
+				if isReplaced, err := a.isCoveredWithoutOpenClaims(ctx, history, registry, claimed); err != nil {
+					return nil, err
+				} else if isReplaced {
+					continue
+				}
+			}
 			history.IgnoresSeries = true
 			between := claim.Scope{Filter: history.Filter, FromHeight: throughHeight + 1, ThroughHeight: fromHeight - 1}
 			gaps, err := a.client.GetGaps(ctx, history.newGapsRequest(registry, &between, a.Address()))

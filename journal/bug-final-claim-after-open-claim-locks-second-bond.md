@@ -15,3 +15,4 @@
 
 The fix at first deferred too much. Go took gaps of older history for the blocks after a series (`resumed-book-claims-one-gap-in-each-run`, `resumed-book-skips-gap-between-series`), and
 TypeScript a gap between two open claims (`typescript-plan-defers-gap-between-open-claims`). The tests are `TestClaimHistoryDefersTheGapsBetweenLaterFinalClaims` and "a gap between two open claims".
+Go then deferred too little, if a final claim divided the blocks after a series (`stranger-claim-after-series-tip-locks-second-bond`, `TestClaimHistoryDefersTheBlocksAfterASeries`).
