@@ -6,6 +6,7 @@
 - **Cause:** it had counted fewer events than an open claim on the false chain had members. Only an exact count was followed by a comparison of the chains.
 - **Fix:** a low count marks the index only once its checkpoint is proven to be of the claim's chain. Until then the claim does not pass.
 - **Test:** `TestIndexOfAnotherChainIsNotFaultyForLackingAMember`.
-- **Failed attempt:** an unmarked second index of another chain then held the watermark (`undercounting-second-index-stops-watermark`). A claim that the first index has passed now stays passed
+- **Failed attempt:** an unmarked second index of another chain then held the watermark (`undercounting-second-index-stops-watermark`). A claim that the first index has passed now stays passed,
+  and a batch reads only one such claim (`undercounting-second-index-slows-sweep`)
   (`TestSecondIndexOfAnotherChainDoesNotHoldTheWatermark`).
 - **Cost:** one request to a source for a low count.

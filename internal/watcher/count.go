@@ -46,7 +46,8 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 	for i, sealed := range unchecked {
 		undercountingIndex := failures[i].undercountingIndex
 		needsStatus := isOverdue && len(remaining) == 0 && !failures[i].isOutage() && (batch.holdsWatermark || s.statusReads.Allow())
-		if canRead && !sealed.isSettled() && (undercountingIndex != nil || needsStatus) {
+		isUnresolved := canCompare || !failures[i].isComplete
+		if canRead && isUnresolved && !sealed.isSettled() && (undercountingIndex != nil || needsStatus) {
 			response, err := s.readClaim(ctx, sealed)
 			if canRead = err == nil; canRead {
 				if sealed.status = response.GetClaim().GetStatus(); sealed.status == statusOpen && undercountingIndex != nil && canCompare {
