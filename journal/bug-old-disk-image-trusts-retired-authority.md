@@ -35,6 +35,6 @@ Install the current files before starting a host from an image. `bcr cluster rev
 **Failed attempt:** Refusing inbound replicas of an older authority until the first poll has ended. It was withdrawn on reading the recovery code: an empty replica finds unknown members by their
 inbound connections in its first two election timeouts, and the refusal could outlast those. It also would not have protected an isolated image.
 
-**Failed attempts in the fix:** An early `retire-authority` ended the quorum, because one answer sufficed (`early-retire-authority-ends-quorum`). A ready replica now ignores a member that has not recovered
+**Failed attempts in the fix:** An early `retire-authority` ended the quorum, because one answer sufficed (`early-retire-authority-ends-quorum`). A recovered replica now ignores a member that has not, even during an outage (`early-retire-authority-ends-quorum-after-short-outage`)
 (`TestEarlyRetirementOnOneReplicaKeepsTheQuorum`). An authority's age came from the order of the file (`appended-authority-is-taken-for-retired`), and now from its certificate
 (`TestAgeOfAnAuthorityDoesNotDependOnTheOrderOfTheFile`).

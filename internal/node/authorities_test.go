@@ -139,6 +139,8 @@ func TestEarlyRetirementOnOneReplicaKeepsTheQuorum(t *testing.T) {
 		for index := range cluster.urls {
 			cluster.restartReplicas(index)
 		}
+		missed, err := provision.LoadReplica(cluster.Layout.ReplicaDirectory(5))
+		require.NoError(t, err)
 		require.NoError(t, getError(provision.RotateCertificates(cluster.Layout)))
 		for index := range 3 { // The other two keep their old certificates.
 			cluster.restartReplicas(index)
@@ -149,6 +151,13 @@ func TestEarlyRetirementOnOneReplicaKeepsTheQuorum(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		request, _ := cluster.draftClaim(inlineHistory).signRequest()
 		require.NoError(t, getError(cluster.newDirectClient(1).SubmitClaim(t.Context(), request)))
+
+		cluster.stopReplica[3]()
+		cluster.stopReplica[4]()
+		time.Sleep(5 * time.Second)
+		returning := cluster.dialWithIdentity(missed.Identity, 1)
+		time.Sleep(5 * time.Second)
+		require.True(t, returning.IsConnected(2, lanes.Raft), "after an outage")
 	})
 }
 

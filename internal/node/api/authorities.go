@@ -36,7 +36,7 @@ func (s *Server) monitorAuthorities(ctx context.Context) {
 			return
 		}
 		for _, response := range responses {
-			if response[0] == 0 && s.config.Replica.GetStatus().Refusal == nil {
+			if response[0] == 0 && s.config.Replica.GetStatus().Recovered {
 				continue // That member may have retired an authority early, and this replica's quorum may rest on it.
 			}
 			var hashes []transport.AuthorityHash
