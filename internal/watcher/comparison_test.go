@@ -63,9 +63,12 @@ func TestSecondIndexOfAnotherChainDoesNotHoldTheWatermark(t *testing.T) {
 		forked := f.addIndex()
 		forked.missingHeight = 2
 		forked.checkpoint.Store(new(newEmptyFork(headHeight).SignCheckpoint(headHeight).Checkpoint))
-		f.sealClaim(statusOpen, 2, 2)
+		for range 20 {
+			f.sealClaim(statusOpen, 2, 2)
+		}
 		f.startWatcher()
-		f.requireOutcome(1)
+		f.requireOutcome(20)
+		require.Less(f, readLocked(f.registry, &f.registry.claimReadCount), 10)
 	})
 }
 
