@@ -36,5 +36,5 @@ Install the current files before starting a host from an image. `bcr cluster rev
 inbound connections in its first two election timeouts, and the refusal could outlast those. It also would not have protected an isolated image.
 
 **Failed attempts in the fix:** An early `retire-authority` ended the quorum, because one answer sufficed (`early-retire-authority-ends-quorum`). A recovered replica now ignores a member that has not, even during an outage (`early-retire-authority-ends-quorum-after-short-outage`)
-(`TestEarlyRetirementOnOneReplicaKeepsTheQuorum`). An authority's age came from the order of the file (`appended-authority-is-taken-for-retired`), and now from its certificate
+(`TestEarlyRetirementOnOneReplicaKeepsTheQuorum`). Such an answer does not count for the majority either; that was found by reading, and has no test. An authority's age came from the order of the file (`appended-authority-is-taken-for-retired`), and now from its certificate
 (`TestAgeOfAnAuthorityDoesNotDependOnTheOrderOfTheFile`).

@@ -23,6 +23,12 @@ func (s *Server) handleListAuthorities(context.Context, uint64, []byte) ([]byte,
 	return response, nil
 }
 
+// isAuthorityListUsable reports whether a member's response counts, for a retirement and for the majority alike. A member that has not
+// recovered may have retired an authority early, on which the quorum of a recovered replica rests.
+func isAuthorityListUsable(response []byte, isRecovered bool) bool {
+	return len(response)%sha256.Size == 1 && (response[0] == 1 || !isRecovered)
+}
+
 // monitorAuthorities polls the members while the replica trusts several certificate authorities. The files of an old disk
 // image equal those of a rotation in progress, so only the members know whether the older authorities are retired.
 //
@@ -31,14 +37,13 @@ func (s *Server) handleListAuthorities(context.Context, uint64, []byte) ([]byte,
 func (s *Server) monitorAuthorities(ctx context.Context) {
 	endpoint := s.config.Transport
 	for len(endpoint.ListTrustedAuthorities()) > 1 {
-		responses, hasMajority := s.pollMembers(ctx, methodListAuthorities, nil, func(response []byte) bool { return len(response)%sha256.Size == 1 })
+		responses, hasMajority := s.pollMembers(ctx, methodListAuthorities, nil, func(response []byte) bool {
+			return isAuthorityListUsable(response, s.config.Replica.GetStatus().Recovered)
+		})
 		if ctx.Err() != nil {
 			return
 		}
 		for _, response := range responses {
-			if response[0] == 0 && s.config.Replica.GetStatus().Recovered {
-				continue // That member may have retired an authority early, and this replica's quorum may rest on it.
-			}
 			var hashes []transport.AuthorityHash
 			for hash := range slices.Chunk(response[1:], sha256.Size) {
 				hashes = append(hashes, transport.AuthorityHash(hash))
