@@ -172,16 +172,23 @@ func SyncTree[File syncCloser](open func(string) (File, error), root string) err
 			return err
 		}
 	})
-	// Only the kernel resolves ".." after a link, so the path is never cleaned.
-	for path := root; err == nil; path += "/.." {
-		child, childErr := os.Stat(path)
-		parent, parentErr := os.Stat(path + "/..")
-		if childErr != nil || parentErr != nil || os.SameFile(child, parent) {
-			break // The process may not search this directory, or it is the root of the file system.
+	// The two differ if root is a link.
+	return cmp.Or(err, syncAncestors(syncPath, root+"/.."), syncAncestors(syncPath, filepath.Dir(filepath.Clean(root))))
+}
+
+// syncAncestors calls syncPath for path and each directory above it. Only the kernel resolves ".." after a link, so it cleans no path.
+func syncAncestors(syncPath func(string) error, path string) error {
+	var child fs.FileInfo
+	for ; ; path += "/.." {
+		directory, statErr := os.Stat(path)
+		if isAtEnd := statErr != nil || os.SameFile(child, directory); isAtEnd {
+			return nil // The process may not search the previous directory, or that is the root of the file system.
 		}
-		err = syncPath(path + "/..")
+		if err := syncPath(path); err != nil {
+			return err
+		}
+		child = directory
 	}
-	return err
 }
 
 // CreateDirectory is os.MkdirAll, and also makes the entry of path, and of each new parent, durable.

@@ -54,3 +54,17 @@ func TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory(t *testing.T) {
 	t.Chdir(link)
 	require.NoError(t, filesystem.SyncTree(os.Open, "../replica"))
 }
+
+func TestSyncTreeSyncsTheEntryOfALinkToItsRoot(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(t.TempDir(), link))
+	expected, err := os.Stat(filepath.Dir(link))
+	require.NoError(t, err)
+	isSynced := false
+	require.NoError(t, filesystem.SyncTree(func(path string) (*os.File, error) {
+		opened, err := os.Stat(path)
+		isSynced = isSynced || err == nil && os.SameFile(opened, expected)
+		return os.Open(path)
+	}, link))
+	require.True(t, isSynced)
+}
