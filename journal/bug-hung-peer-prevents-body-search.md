@@ -9,5 +9,6 @@
 - **Failed attempts:** none.
 
 Hung peers made each step of a long search last over 30 s, so `bcr backup` saw no progress and failed (`backup-ends-body-search-beside-hung-peer`, `backup-ends-body-search-beside-two-hung-peers`).
-A replica now reports progress while it fetches a body that it lacks (`TestBackupReportsProgressDuringLongStepsOfASearch`). If its own disk hangs during that fetch, the backup leaves it only after 20 minutes.
+A replica now reports progress while it fetches a body that it lacks (`TestBackupReportsProgressDuringLongStepsOfASearch`). If its own disk hangs during the search, the backup leaves it only after 20 minutes.
+That fetch at first repeated the local read, which could hang (`backup-stays-on-disk-that-hangs-after-read-error`, `TestRepairBodyDoesNotRepeatTheLocalRead`).
 Not doubling the timeout during a search came first, and was undone: a slow holder was then never read (`slow-holder-is-not-read-until-search-ends`).

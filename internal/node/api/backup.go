@@ -35,10 +35,11 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 			if sender.sentSequence, err = view.FindClaim(reference.ClaimID); err != nil {
 				return nil, err
 			}
-			if body, err = s.config.Bodies.GetLocalBody(reference.ClaimID); err == nil {
+			body, localErr := s.config.Bodies.GetLocalBody(reference.ClaimID)
+			if localErr == nil {
 				return body, nil
 			}
-			fetchBody := func(ctx context.Context) ([]byte, error) { return s.config.Bodies.GetBody(ctx, reference) }
+			fetchBody := func(ctx context.Context) ([]byte, error) { return s.config.Bodies.RepairBody(ctx, reference, localErr) }
 			return waitForFetch(ctx, fetchBody, func() error { return sender.sendChunk(nil) })
 		}
 		return backup.BuildReport(view), backup.Write(ctx, progressWriter{writer, sender}, s.config.Genesis, view, getBody)

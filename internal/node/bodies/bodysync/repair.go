@@ -49,7 +49,16 @@ var (
 // and stores a peer's. It fails with apierror.Unavailable if no peer supplies one. If ctx ends first, Run repeats
 // the fetch, so that a caller whose deadline is shorter than the transfer succeeds with a later call.
 func (s *Syncer) GetBody(ctx context.Context, reference Reference) ([]byte, error) {
-	body, err := s.getOrRepairBody(ctx, reference)
+	body, err := s.GetLocalBody(reference.ClaimID)
+	if err == nil {
+		return body, nil
+	}
+	return s.RepairBody(ctx, reference, err)
+}
+
+// RepairBody is GetBody after GetLocalBody has failed with localErr.
+func (s *Syncer) RepairBody(ctx context.Context, reference Reference, localErr error) ([]byte, error) {
+	body, err := s.fetchAndStoreBody(ctx, reference, localErr)
 	if err == nil {
 		return body, nil
 	}
@@ -83,11 +92,16 @@ func (s *Syncer) getOrRepairBody(ctx context.Context, reference Reference) ([]by
 	if err == nil {
 		return body, nil
 	}
-	if errors.Is(err, bodystore.ErrCorrupt) {
+	return s.fetchAndStoreBody(ctx, reference, err)
+}
+
+func (s *Syncer) fetchAndStoreBody(ctx context.Context, reference Reference, localErr error) ([]byte, error) {
+	if errors.Is(localErr, bodystore.ErrCorrupt) {
 		s.corruptBodies.Inc()
-		s.config.Logger.Warn("repairing a corrupt body", "claim_id", reference.ClaimID, "error", err)
+		s.config.Logger.Warn("repairing a corrupt body", "claim_id", reference.ClaimID, "error", localErr)
 	}
-	if body, err = s.fetchForRepair(ctx, reference); err != nil {
+	body, err := s.fetchForRepair(ctx, reference)
+	if err != nil {
 		return nil, err
 	}
 	if s.config.CheckDiskSpace() != nil {

@@ -280,3 +280,47 @@ func TestFailedBodyStoreCountsAsBlocked(t *testing.T) {
 	require.ErrorIs(t, err, bodystore.ErrIndexClosed)
 	require.Equal(t, blockedReason, apierror.ReasonOf(err))
 }
+
+func TestVerificationOfNewClaimsIsNoProgressOfABlockedCopy(t *testing.T) {
+	cluster := newCluster(t)
+	receiver := cluster.replicas[1]
+	cluster.sealClaim(2, 3)
+	receiver.config.CheckDiskSpace = refuseDiskSpace
+	var err error
+	for range 3 {
+		cluster.sealClaim(2, 3)
+		_, err = receiver.handleComplete(t.Context(), 2, make([]byte, 16))
+	}
+	require.Equal(t, blockedReason, apierror.ReasonOf(err))
+}
+
+func TestRepairBodyDoesNotRepeatTheLocalRead(t *testing.T) {
+	cluster := newCluster(t)
+	reference, _ := cluster.sealClaim(1, 2)
+	receiver := cluster.replicas[1]
+	var requestCount atomic.Int64
+	for _, peerID := range []uint64{2, 3} {
+		peer := cluster.replicas[peerID]
+		peer.config.Transport.HandleReadCall(methodGet, func(ctx context.Context, from uint64, request []byte) ([]byte, error) {
+			requestCount.Add(1)
+			return peer.handleGet(ctx, from, request)
+		})
+	}
+	require.Eventually(t, func() bool {
+		_, err := receiver.RepairBody(t.Context(), reference, bodystore.ErrUnreadable)
+		return err == nil && requestCount.Load() > 0
+	}, 30*time.Second, time.Millisecond)
+}
+
+// Expected to fail: a verification whose reads hang should count as blocked. The test passes while it does not if the log still works.
+func TestKnownIssueHungBodyStoreBesideAWorkingLogEndsNoVerification(t *testing.T) {
+	receiver := newCluster(t).replicas[1]
+	receiver.config.FetchTimeout, receiver.config.StallTimeout = time.Millisecond, time.Millisecond
+	receiver.config.State = hungState{receiver.config.State, t.Context()}
+	var hasAnswered atomic.Bool
+	go func() {
+		_, _ = receiver.handleComplete(t.Context(), 2, make([]byte, 16))
+		hasAnswered.Store(true)
+	}()
+	require.Never(t, hasAnswered.Load, 300*time.Millisecond, 10*time.Millisecond)
+}

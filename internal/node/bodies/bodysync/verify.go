@@ -15,6 +15,8 @@ type verifyState struct {
 	startIndex uint64
 	// sequence is the last claim whose body was read.
 	sequence uint64
+	// hasReachedEnd reports that only newly sealed claims are left, which are no progress.
+	hasReachedEnd bool
 }
 
 // WaitVerified is WaitComplete, but each replica first reads all of its bodies, and replaces the damaged ones. It does so
@@ -43,6 +45,7 @@ func (s *Syncer) verifyNextBodies(ctx context.Context, startIndex uint64) (isAtE
 	}
 	references, lastSequence, err := s.config.State.ListBodies(s.verifier.sequence)
 	if err != nil || lastSequence <= s.verifier.sequence {
+		s.verifier.hasReachedEnd = s.verifier.hasReachedEnd || err == nil
 		return true, err
 	}
 	claimIDs := make([]common.Hash, len(references))
@@ -53,6 +56,8 @@ func (s *Syncer) verifyNextBodies(ctx context.Context, startIndex uint64) (isAtE
 		return false, err
 	}
 	s.verifier.sequence = lastSequence
-	s.copiedCount.Add(1)
+	if !s.verifier.hasReachedEnd {
+		s.copiedCount.Add(1)
+	}
 	return false, nil
 }
