@@ -196,6 +196,21 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.Len(t, f.claimHistory(t, f.source, limitedRun), 2)
 	})
 
+	t.Run("even if that claim starts below the first height", func(t *testing.T) {
+		firstRun.Wallet, firstRun.ThroughHeight = common.Address{8}, new(series.GetDefinition().GetFirstHeight()-1)
+		f.claimHistory(t, f.source, firstRun)
+		replacement := client.History{
+			Wallet: firstRun.Wallet, Filter: f.filter, FirstHeight: 2, ThroughHeight: firstRun.ThroughHeight, MaxAgeMs: firstRun.WindowMs / 2, IgnoresSeries: true,
+		}
+		seals, err := f.account.ClaimHistory(t.Context(), f.source, replacement)
+		require.NoError(t, err)
+		_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
+		require.NoError(t, err)
+		limitedRun := resumedRun
+		limitedRun.Wallet, limitedRun.FirstHeight, limitedRun.MaxAgeMs = firstRun.Wallet, replacement.FirstHeight, replacement.MaxAgeMs
+		require.Len(t, f.claimHistory(t, f.source, limitedRun), 2)
+	})
+
 	t.Run("on both sides of a final claim", func(t *testing.T) {
 		firstRun.Wallet, firstRun.ThroughHeight = common.Address{7}, new(series.GetDefinition().GetFirstHeight()-1)
 		lastHeight := f.waitForHead(t, headHeight+3)
@@ -357,4 +372,24 @@ func TestKnownIssueRenewalIsDeferredUntilTooLateForMaxAge(t *testing.T) {
 	history.ThroughHeight, history.DefersRenewal = new(f.waitForHead(t, firstHeight+1)), true
 	_, err := f.account.ClaimHistory(t.Context(), f.source, history)
 	require.ErrorIs(t, err, client.ErrRenewalDeferred, "the issue is fixed: remove its row from the README")
+}
+
+// Expected to fail: a late claim should be replaced if the series after it is over max_age behind. The test passes while nothing is sealed.
+func TestKnownIssueLateClaimBeforeStalledSeriesIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 1)
+	f.waitForFinalSeries(t)
+	listed, err := f.registry.ListSeries(t.Context(), &bcrv1.ListSeriesRequest{})
+	require.NoError(t, err)
+	f.pauseKeeper(t)
+	series := listed.GetSeries()[0].GetDefinition()
+	history := client.History{Wallet: common.Address{1}, Filter: f.filter, WindowMs: 3_600_000, ThroughHeight: new(series.GetFirstHeight() - 1)}
+	f.claimHistory(t, f.source, history)
+
+	history.WindowMs, history.MaxAgeMs, history.DefersRenewal = 0, series.GetWindowMs()+2000, true
+	time.Sleep(time.Duration(history.MaxAgeMs)*time.Millisecond + time.Second)
+	history.ThroughHeight = new(f.waitForHead(t, 0))
+	seals, err := f.account.ClaimHistory(t.Context(), f.source, history)
+	require.ErrorIs(t, err, client.ErrRenewalDeferred)
+	require.Empty(t, seals)
 }

@@ -106,7 +106,10 @@ func (a *Account) findRenewedClaim(
 		isLaterGap := func(gap *bcrv1.HeightRange) bool { return gap.GetThroughHeight() > throughHeight }
 		if hasNewestHeights && throughHeight+1 < fromHeight && !slices.ContainsFunc(earlierGaps, isLaterGap) {
 			if !slices.Contains(timely, sealed) {
-				claimed := claim.Scope{Filter: history.Filter, FromHeight: sealed.GetClaim().GetScope().GetFromHeight(), ThroughHeight: throughHeight}
+				claimed := claim.Scope{Filter: history.Filter, FromHeight: max(sealed.GetClaim().GetScope().GetFromHeight(), history.FirstHeight), ThroughHeight: throughHeight}
+				if claimed.FromHeight > throughHeight {
+					continue
+				}
 				if isReplaced, err := a.isCoveredWithoutOpenClaims(ctx, history, registry, claimed); err != nil {
 					return nil, err
 				} else if isReplaced {

@@ -7,5 +7,6 @@
 - **Fix:** a claim defers no renewal if its last block will be older than `max_age` when it is final, and a new claim would have a shorter window.
 - **Test:** `TestClaimHistoryDefersNoRenewalForAClaimThatIsTooLate`.
 - **Failed attempt:** a claim that a series continues also counted as late (`history-claim-before-series-counts-as-late`, `TestClaimHistoryDefersTheBlocksAfterASeries`).
-  Exempting those claims blocked renewals again once a final claim had replaced one (`replaced-late-claim-before-series-blocks-renewal`, the same test).
+  Exempting those claims blocked renewals again once a final claim had replaced one (`replaced-late-claim-before-series-blocks-renewal`,
+  `late-claim-below-first-height-blocks-renewal`, the same test).
 - **Cost:** the renewal locks its bond beside that of the late claim.
