@@ -39,7 +39,15 @@ func RotateOperatorToken(layout Layout) ([]string, error) {
 
 // AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.
 func AddAuthority(layout Layout) ([]string, error) {
-	authority, err := pki.NewAuthority()
+	current, err := genesis.Load(layout.GenesisPath())
+	if err != nil {
+		return nil, err
+	}
+	predecessors, err := pki.ParseCertificates([]byte(current.CACertificate))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.NewAuthority(predecessors...)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
@@ -206,4 +207,17 @@ func TestRepeatedTokenRotationRetiresTheOriginalTokenAfterAnyInterruption(t *tes
 			require.Equal(t, provision.TokenUsable, states[replica.Genesis.OperatorTokenHash])
 		}
 	}
+}
+
+func TestAddedAuthorityIsNotOlderThanOneFromAClockThatWasAhead(t *testing.T) {
+	layout := initializeLayout(t)
+	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000.
+		_, err := provision.AddAuthority(layout)
+		require.NoError(t, err)
+	})
+	document, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
+	require.NoError(t, err)
+	require.False(t, authorities[0].NotBefore.Before(authorities[1].NotBefore))
 }

@@ -37,9 +37,17 @@ type Authority struct {
 	issuer tls.Certificate
 }
 
-// NewAuthority generates a self-signed authority.
-func NewAuthority() (*Authority, error) {
+// NewAuthority generates a self-signed authority. Its validity begins no earlier than that of any predecessor, whatever the
+// clock says, because replicas order the authorities by that time.
+func NewAuthority(predecessors ...*x509.Certificate) (*Authority, error) {
+	var notBefore time.Time
+	for _, predecessor := range predecessors {
+		if predecessor.NotBefore.After(notBefore) {
+			notBefore = predecessor.NotBefore
+		}
+	}
 	pair, err := issueCertificate(nil, &x509.Certificate{
+		NotBefore: notBefore,
 		// Some TLS libraries try only the first trusted authority with a matching subject.
 		Subject:               pkix.Name{CommonName: "bcr cluster CA", SerialNumber: rand.Text()},
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -125,7 +133,9 @@ func issueCertificate(issuer *tls.Certificate, template *x509.Certificate) (KeyP
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore = time.Now().Add(-clockSkewAllowance)
+	if earliest := time.Now().Add(-clockSkewAllowance); !template.IsCA || template.NotBefore.Before(earliest) {
+		template.NotBefore = earliest
+	}
 	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
