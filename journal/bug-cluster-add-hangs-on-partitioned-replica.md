@@ -115,9 +115,9 @@
 - **Cost:** a failed log write can restart a pass of the copy, which keeps its stored bodies.
 
 That fix missed the verification of `remove` (`remove-hangs-on-disk-that-fails-during-verification`, `TestVerificationOnAFailedDiskCountsAsBlocked`), and a fault of `bodies/` alone
-(`add-hangs-on-failed-body-store`, `TestFailedBodyStoreCountsAsBlocked`). A closed body index, or a write of 45 s, now counts as a stall too.
+(`add-hangs-on-failed-body-store`, `TestFailedBodyStoreCountsAsBlocked`). A closed body index now counts as a stall too.
 It also took two short faults, with progress in between, for one long one (`add-ends-after-two-short-disk-stalls`, `TestDiskFaultAfterProgressStartsANewStall`).
 Counting verified claims as progress then kept `remove` waiting under load for a nearly full disk (`remove-hangs-under-load-on-full-disk`, `TestVerificationOfNewClaimsIsNoProgressOfABlockedCopy`).
 
-**Open:** if only `bodies/` hangs while the log works, `remove` never ends, and `add` took 363 s, or over 420 s with large bodies (`remove-hangs-on-hung-body-store`, `add-hangs-on-hung-body-store-with-large-bodies`).
-The timeout of a write above was the attempt. The store does not time its reads, and a full queue does not count as a stall. The test is `TestKnownIssueHungBodyStoreBesideAWorkingLogEndsNoVerification`.
+**Open:** if only `bodies/` hangs while the log works, `add` and `remove` never end (`remove-hangs-on-hung-body-store`, `add-hangs-on-hung-body-store-with-large-bodies`).
+A timeout of 45 s for each write was tried and undone: `add` still took 363 s or more, and on a slow disk it queued the same bodies again and again. The test is `TestKnownIssueHungBodyStoreBesideAWorkingLogEndsNoVerification`.

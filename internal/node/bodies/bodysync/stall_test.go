@@ -253,29 +253,11 @@ func (s hungState) ListBodies(uint64) ([]Reference, uint64, error) {
 }
 
 func TestFailedBodyStoreCountsAsBlocked(t *testing.T) {
-	cluster := newCluster(t)
-	receiver := cluster.replicas[1]
-	cluster.sealClaim(2, 3)
-	var isHung atomic.Bool
-	released := make(chan struct{})
-	store, err := bodystore.Open(bodystore.Config{Directory: "/bodies", Logger: receiver.config.Logger, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isHung.Load() && operation.Kind == errorfs.OpFileWrite && operation.Path == firstSegmentPath {
-			<-released
-		}
-		return nil
-	}))})
+	receiver := newCluster(t).replicas[1]
+	store, err := bodystore.Open(bodystore.Config{FS: vfs.NewMem(), Directory: "/bodies", Logger: receiver.config.Logger})
 	require.NoError(t, err)
-	isHung.Store(true)
-	receiver.config.Store, receiver.config.StallTimeout = store, 10*time.Millisecond
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	for err = nil; !errors.Is(err, errWriteFailed) && ctx.Err() == nil; { // A stalled machine can fail the fetch first.
-		_, err = receiver.handleComplete(ctx, 2, make([]byte, 8))
-	}
-	close(released)
 	require.NoError(t, store.Close())
-	require.Equal(t, blockedReason, apierror.ReasonOf(err), "a write hangs")
-
+	receiver.config.Store = store
 	_, err = receiver.handleComplete(t.Context(), 2, make([]byte, 8))
 	require.ErrorIs(t, err, bodystore.ErrIndexClosed)
 	require.Equal(t, blockedReason, apierror.ReasonOf(err))
