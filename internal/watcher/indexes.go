@@ -115,6 +115,11 @@ func (r checkResult) isOutage() bool {
 	return r.undercountingIndex == nil && apierror.ReasonOf(r.err) != apierror.RangeNotCovered
 }
 
+// dependsOnStatus reports whether the claim's status can resolve it. One whose exact count awaits a comparison needs that only once it is overdue.
+func (r checkResult) dependsOnStatus(isOverdue bool) bool {
+	return !r.isComplete && (r.comparison == nil || isOverdue)
+}
+
 // endsDispute reports whether the claim passes, and every index has withdrawn any earlier surplus.
 func (r checkResult) endsDispute() bool { return r.isComplete && r.surplus == 0 && !r.lacksCount }
 
