@@ -211,6 +211,14 @@ func TestClaimHistoryDefersTheBlocksAfterASeries(t *testing.T) {
 		require.Len(t, f.claimHistory(t, f.source, limitedRun), 2)
 	})
 
+	t.Run("but not for a claim that ends below the first height", func(t *testing.T) {
+		firstRun.Wallet, firstRun.ThroughHeight = common.Address{9}, new(uint64(2))
+		f.claimHistory(t, f.source, firstRun)
+		laterRun := resumedRun
+		laterRun.Wallet, laterRun.FirstHeight = firstRun.Wallet, series.GetDefinition().GetFirstHeight()
+		require.Len(t, f.claimHistory(t, f.source, laterRun), 2)
+	})
+
 	t.Run("on both sides of a final claim", func(t *testing.T) {
 		firstRun.Wallet, firstRun.ThroughHeight = common.Address{7}, new(series.GetDefinition().GetFirstHeight()-1)
 		lastHeight := f.waitForHead(t, headHeight+3)

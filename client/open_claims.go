@@ -89,6 +89,7 @@ func (a *Account) findRenewedClaim(
 	if err != nil {
 		return nil, err
 	}
+	open = slices.DeleteFunc(open, func(sealed *bcrv1.SealedClaim) bool { return sealed.GetClaim().GetScope().GetThroughHeight() < history.FirstHeight })
 	newWindowMs := max(cmp.Or(history.WindowMs, history.MinWindowMs), registry.GetLimits().GetMinWindowMs())
 	timely := slices.DeleteFunc(slices.Clone(open), func(sealed *bcrv1.SealedClaim) bool {
 		ageMs := uint64(max(time.Now().UnixMilli()-int64(sealed.GetThroughTimestamp())*1000, 0))
@@ -107,9 +108,6 @@ func (a *Account) findRenewedClaim(
 		if hasNewestHeights && throughHeight+1 < fromHeight && !slices.ContainsFunc(earlierGaps, isLaterGap) {
 			if !slices.Contains(timely, sealed) {
 				claimed := claim.Scope{Filter: history.Filter, FromHeight: max(sealed.GetClaim().GetScope().GetFromHeight(), history.FirstHeight), ThroughHeight: throughHeight}
-				if claimed.FromHeight > throughHeight {
-					continue
-				}
 				if isReplaced, err := a.isCoveredWithoutOpenClaims(ctx, history, registry, claimed); err != nil {
 					return nil, err
 				} else if isReplaced {

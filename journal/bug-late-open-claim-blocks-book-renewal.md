@@ -9,4 +9,5 @@
 - **Failed attempt:** a claim that a series continues also counted as late (`history-claim-before-series-counts-as-late`, `TestClaimHistoryDefersTheBlocksAfterASeries`).
   Exempting those claims blocked renewals again once a final claim had replaced one (`replaced-late-claim-before-series-blocks-renewal`,
   `late-claim-below-first-height-blocks-renewal`, the same test).
+- **The same mistake elsewhere:** a claim that ended below `first_height` deferred renewals too (`timely-claim-below-first-height-blocks-renewal`, the same test).
 - **Cost:** the renewal locks its bond beside that of the late claim.
