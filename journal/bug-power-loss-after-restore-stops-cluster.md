@@ -10,6 +10,6 @@
   (`restore-does-not-sync-removed-generation`, `TestPowerLossBringsNoReplacedGenerationBack`).
 - **Failed attempt:** syncing one parent, and no linked store (`restore-sync-misses-new-parents-and-linked-state`).
 - **Failed attempt:** finding the parents by their names failed below a linked working directory (`restored-replica-does-not-start-with-relative-path`,
-  `TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory`). Following only `..` missed a link to the directory (`restore-sync-misses-link-to-replica-directory`,
+  `TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory`). Following only `..` missed a link to the directory (`restore-sync-misses-link-to-replica-directory`, `restore-sync-misses-link-in-parent-path`,
   `TestSyncTreeSyncsTheEntryOfALinkToItsRoot`).
 - **Cost:** that start waits until the copy is on the disk.

@@ -172,8 +172,11 @@ func SyncTree[File syncCloser](open func(string) (File, error), root string) err
 			return err
 		}
 	})
-	// The two differ if root is a link.
-	return cmp.Or(err, syncAncestors(syncPath, root+"/.."), syncAncestors(syncPath, filepath.Dir(filepath.Clean(root))))
+	err = cmp.Or(err, syncAncestors(syncPath, root+"/.."))
+	for path := filepath.Clean(root); err == nil && path != filepath.Dir(path); path = filepath.Dir(path) { // Each name may be a link.
+		err = syncAncestors(syncPath, filepath.Dir(path))
+	}
+	return err
 }
 
 // syncAncestors calls syncPath for path and each directory above it. Only the kernel resolves ".." after a link, so it cleans no path.

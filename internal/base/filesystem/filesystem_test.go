@@ -58,13 +58,16 @@ func TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory(t *testing.T) {
 func TestSyncTreeSyncsTheEntryOfALinkToItsRoot(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(t.TempDir(), link))
+	require.NoError(t, os.Mkdir(filepath.Join(link, "replica"), 0o700))
 	expected, err := os.Stat(filepath.Dir(link))
 	require.NoError(t, err)
-	isSynced := false
-	require.NoError(t, filesystem.SyncTree(func(path string) (*os.File, error) {
-		opened, err := os.Stat(path)
-		isSynced = isSynced || err == nil && os.SameFile(opened, expected)
-		return os.Open(path)
-	}, link))
-	require.True(t, isSynced)
+	for _, root := range []string{link, filepath.Join(link, "replica")} {
+		isSynced := false
+		require.NoError(t, filesystem.SyncTree(func(path string) (*os.File, error) {
+			opened, err := os.Stat(path)
+			isSynced = isSynced || err == nil && os.SameFile(opened, expected)
+			return os.Open(path)
+		}, root))
+		require.True(t, isSynced, root)
+	}
 }
