@@ -306,3 +306,29 @@ func TestKnownIssueHungBodyStoreBesideAWorkingLogEndsNoVerification(t *testing.T
 	}()
 	require.Never(t, hasAnswered.Load, 300*time.Millisecond, 10*time.Millisecond)
 }
+
+// growingState seals a claim before each listing, as a load does that outruns the reads of a slow disk.
+type growingState struct {
+	State
+	sealClaim func()
+}
+
+func (s growingState) ListBodies(afterSequence uint64) ([]Reference, uint64, error) {
+	s.sealClaim()
+	return s.State.ListBodies(afterSequence)
+}
+
+// Expected to fail: a verification should end at the claims that preceded it. The test passes while it follows the later ones.
+func TestKnownIssueVerificationFollowsNewClaims(t *testing.T) {
+	const maxClaimCount = 100
+	cluster := newCluster(t)
+	receiver, claimCount := cluster.replicas[1], 0
+	receiver.config.State = growingState{receiver.config.State, func() {
+		if claimCount < maxClaimCount {
+			claimCount++
+			cluster.sealClaim(1)
+		}
+	}}
+	require.NoError(t, receiver.verifyBodies(t.Context(), 1))
+	require.Equal(t, maxClaimCount, claimCount)
+}
