@@ -89,7 +89,9 @@ func (a *Account) findRenewedClaim(
 	if err != nil {
 		return nil, err
 	}
-	open = slices.DeleteFunc(open, func(sealed *bcrv1.SealedClaim) bool { return sealed.GetClaim().GetScope().GetThroughHeight() < history.FirstHeight })
+	open = slices.DeleteFunc(open, func(sealed *bcrv1.SealedClaim) bool {
+		return sealed.GetClaim().GetScope().GetThroughHeight() < history.FirstHeight
+	})
 	newWindowMs := max(cmp.Or(history.WindowMs, history.MinWindowMs), registry.GetLimits().GetMinWindowMs())
 	timely := slices.DeleteFunc(slices.Clone(open), func(sealed *bcrv1.SealedClaim) bool {
 		ageMs := uint64(max(time.Now().UnixMilli()-int64(sealed.GetThroughTimestamp())*1000, 0))
