@@ -1,10 +1,12 @@
 package provision_test
 
 import (
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
@@ -209,15 +211,29 @@ func TestRepeatedTokenRotationRetiresTheOriginalTokenAfterAnyInterruption(t *tes
 	}
 }
 
-func TestAddedAuthorityIsNotOlderThanOneFromAClockThatWasAhead(t *testing.T) {
+func TestAddedAuthorityIsValidAndNewerThanEachValidOne(t *testing.T) {
 	layout := initializeLayout(t)
-	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000.
+	addAuthority := func(t *testing.T) (added, previous *x509.Certificate) {
 		_, err := provision.AddAuthority(layout)
 		require.NoError(t, err)
+		document, err := genesis.Load(layout.GenesisPath())
+		require.NoError(t, err)
+		authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
+		require.NoError(t, err)
+		require.False(t, authorities[0].NotBefore.After(time.Now()))
+		return authorities[0], authorities[1]
+	}
+	initializedAt := time.Now()
+	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000, when the first authority is not yet valid.
+		addAuthority(t)
 	})
-	document, err := genesis.Load(layout.GenesisPath())
-	require.NoError(t, err)
-	authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
-	require.NoError(t, err)
-	require.False(t, authorities[0].NotBefore.Before(authorities[1].NotBefore))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(initializedAt.Add(time.Hour)))
+		addAuthority(t)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(initializedAt))
+		added, previous := addAuthority(t)
+		require.True(t, added.NotBefore.After(previous.NotBefore))
+	})
 }

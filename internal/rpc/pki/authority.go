@@ -37,13 +37,13 @@ type Authority struct {
 	issuer tls.Certificate
 }
 
-// NewAuthority generates a self-signed authority. Its validity begins no earlier than that of any predecessor, whatever the
-// clock says, because replicas order the authorities by that time.
+// NewAuthority generates a self-signed authority. Its validity begins after that of each predecessor that is already valid,
+// because replicas order the authorities by that time.
 func NewAuthority(predecessors ...*x509.Certificate) (*Authority, error) {
 	var notBefore time.Time
 	for _, predecessor := range predecessors {
-		if predecessor.NotBefore.After(notBefore) {
-			notBefore = predecessor.NotBefore
+		if next := predecessor.NotBefore.Add(time.Second); next.After(notBefore) && next.Before(time.Now()) {
+			notBefore = next
 		}
 	}
 	pair, err := issueCertificate(nil, &x509.Certificate{
