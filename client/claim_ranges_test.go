@@ -401,3 +401,19 @@ func TestKnownIssueLateClaimBeforeStalledSeriesIsNotReplaced(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRenewalDeferred)
 	require.Empty(t, seals)
 }
+
+// Expected to fail: an open claim on heights that a final one covers should defer no renewal. The test passes while it does.
+func TestKnownIssueRedundantOpenClaimDefersRenewal(t *testing.T) {
+	t.Parallel()
+	f := startBorrowerFixture(t, 0)
+	wallet, finalHeight := common.Address{1}, f.waitForHead(t, 10)
+	f.finalizeClaim(t, wallet, 0, finalHeight)
+	require.Len(t, f.claimHistory(t, f.source, client.History{Wallet: wallet, Filter: f.filter, ThroughHeight: new(uint64(5)), WindowMs: 3_600_000}), 2)
+	sealHeight := f.waitForHead(t, 0)
+	f.waitForHead(t, sealHeight+1)
+	f.finalizeClaim(t, wallet, 0, sealHeight+1)
+
+	history := client.History{Wallet: wallet, Filter: f.filter, ThroughHeight: new(f.waitForHead(t, sealHeight+2)), DefersRenewal: true}
+	_, err := f.account.ClaimHistory(t.Context(), f.source, history)
+	require.ErrorIs(t, err, client.ErrRenewalDeferred)
+}

@@ -55,19 +55,31 @@ func TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory(t *testing.T) {
 	require.NoError(t, filesystem.SyncTree(os.Open, "../replica"))
 }
 
+// isSyncedWithTree reports whether SyncTree of root syncs directory.
+func isSyncedWithTree(t *testing.T, root, directory string) (isSynced bool) {
+	expected, err := os.Stat(directory)
+	require.NoError(t, err)
+	require.NoError(t, filesystem.SyncTree(func(path string) (*os.File, error) {
+		opened, err := os.Stat(path)
+		isSynced = isSynced || err == nil && os.SameFile(opened, expected)
+		return os.Open(path)
+	}, root))
+	return isSynced
+}
+
 func TestSyncTreeSyncsTheEntryOfALinkToItsRoot(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(t.TempDir(), link))
 	require.NoError(t, os.Mkdir(filepath.Join(link, "replica"), 0o700))
-	expected, err := os.Stat(filepath.Dir(link))
-	require.NoError(t, err)
 	for _, root := range []string{link, filepath.Join(link, "replica")} {
-		isSynced := false
-		require.NoError(t, filesystem.SyncTree(func(path string) (*os.File, error) {
-			opened, err := os.Stat(path)
-			isSynced = isSynced || err == nil && os.SameFile(opened, expected)
-			return os.Open(path)
-		}, root))
-		require.True(t, isSynced, root)
+		require.True(t, isSyncedWithTree(t, root, filepath.Dir(link)), root)
 	}
+}
+
+// Expected to fail: every link on the way to root should be durable. The test passes while one that another link names is not.
+func TestKnownIssueLinkBehindALinkIsNotSynced(t *testing.T) {
+	outer, inner := filepath.Join(t.TempDir(), "outer"), filepath.Join(t.TempDir(), "inner")
+	require.NoError(t, os.Symlink(t.TempDir(), inner))
+	require.NoError(t, os.Symlink(inner, outer))
+	require.False(t, isSyncedWithTree(t, outer, filepath.Dir(inner)))
 }
