@@ -7,6 +7,6 @@
 - **Fix:** a low count marks the index only once its checkpoint is proven to be of the claim's chain. Until then the claim does not pass.
 - **Test:** `TestIndexOfAnotherChainIsNotFaultyForLackingAMember`.
 - **Failed attempt:** an unmarked second index of another chain then held the watermark (`undercounting-second-index-stops-watermark`). A claim that the first index has passed now stays passed,
-  and a batch reads only one such claim (`undercounting-second-index-slows-sweep`, and `undercounted-claims-are-read-during-comparison`, which has no test)
+  and the watcher reads only a few such claims a second (`undercounting-second-index-slows-sweep`, `undercounted-single-claims-cost-a-round-trip`, and `undercounted-claims-are-read-during-comparison`, which has no test)
   (`TestSecondIndexOfAnotherChainDoesNotHoldTheWatermark`).
 - **Cost:** one request to a source for a low count.

@@ -68,6 +68,11 @@ func TestSecondIndexOfAnotherChainDoesNotHoldTheWatermark(t *testing.T) {
 		}
 		f.startWatcher()
 		f.requireOutcome(20)
+		for range 20 { // Each is a batch of its own.
+			f.sealClaim(statusOpen, 2, 2)
+			time.Sleep(20 * time.Millisecond)
+		}
+		f.requireOutcome(40)
 		require.Less(f, readLocked(f.registry, &f.registry.claimReadCount), 10)
 	})
 }

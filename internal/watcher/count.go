@@ -46,7 +46,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 	for i, sealed := range unchecked {
 		undercountingIndex := failures[i].undercountingIndex
 		needsStatus := isOverdue && len(remaining) == 0 && !failures[i].isOutage() && (batch.holdsWatermark || s.statusReads.Allow())
-		isUnresolved := canCompare || failures[i].dependsOnStatus(needsStatus)
+		isUnresolved := failures[i].dependsOnStatus(needsStatus) || canCompare && undercountingIndex != nil && s.statusReads.Allow()
 		if canRead && isUnresolved && !sealed.isSettled() && (undercountingIndex != nil || needsStatus) {
 			response, err := s.readClaim(ctx, sealed)
 			if canRead = err == nil; canRead {
