@@ -237,3 +237,17 @@ func TestAddedAuthorityIsValidAndNewerThanEachValidOne(t *testing.T) {
 		require.True(t, added.NotBefore.After(previous.NotBefore))
 	})
 }
+
+// Expected to fail: an added authority should count as the newest. The test passes while it does not if the clock is over a year behind.
+func TestKnownIssueClockAYearBehindDatesNewAuthorityFirst(t *testing.T) {
+	layout := initializeLayout(t)
+	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000.
+		_, err := provision.AddAuthority(layout)
+		require.NoError(t, err)
+	})
+	document, err := genesis.Load(layout.GenesisPath())
+	require.NoError(t, err)
+	authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
+	require.NoError(t, err)
+	require.True(t, authorities[0].NotBefore.Before(authorities[1].NotBefore))
+}
