@@ -62,7 +62,7 @@ test("a verdict has its meaning, policy, time and next step in view", async (con
   ];
   for (const text of [...texts, /^[\d,]+, \d+ s old$/, "Already returned"]) await waitForTextInView(page, text);
   await waitForSection(page, "What never-liquidated covers", /Ethereum mainnet.*reviewed on 20.*does not cover.*Maker/);
-  await waitForBar(page, /Series never-liquidated.* Counts\? Yes/, "Final:");
+  await waitForBar(page, /Series never-liquidated.* Counts\? Yes/, /^Final:/);
   assert.doesNotMatch(await page.locator("main").innerText(), /at stake|burn|locked/i);
 });
 
