@@ -72,9 +72,13 @@ func startServer(t *testing.T, handler http.Handler) string {
 	return server.URL
 }
 
-func startReplica(t *testing.T, replica *fakeReplica) string {
+func newReplicaHandler(replica *fakeReplica) http.Handler {
 	_, handler := admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewRegistryServiceHandler(replica, httpserver.WithDefaults()))
-	return startServer(t, handler)
+	return handler
+}
+
+func startReplica(t *testing.T, replica *fakeReplica) string {
+	return startServer(t, newReplicaHandler(replica))
 }
 
 func newClient(t *testing.T, config client.Config) *client.Client {
@@ -115,12 +119,13 @@ func TestWriteOutcome(t *testing.T) {
 		"internal error is unknown":             {[]error{newError(apierror.Internal)}, apierror.OutcomeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			url := startReplica(t, &fakeReplica{script: test.script})
-			registry := newClient(t, client.Config{ReplicaURLs: []string{url}, RetryTimeout: 3 * time.Second})
-			_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
-			require.Equal(t, test.expected, apierror.ReasonOf(err))
-			require.Equal(t, test.expected == 0, err == nil)
+			runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+				url := network.startReplica(t, &fakeReplica{script: test.script})
+				registry := network.newClient(t, client.Config{ReplicaURLs: []string{url}, RetryTimeout: 3 * time.Second})
+				_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+				require.Equal(t, test.expected, apierror.ReasonOf(err))
+				require.Equal(t, test.expected == 0, err == nil)
+			})
 		})
 	}
 }
@@ -143,57 +148,63 @@ func TestWriteThatNeverConnectedIsRefused(t *testing.T) {
 }
 
 func TestCallEndsAfterOneRoundOnlyIfEveryURLIsMisconfigured(t *testing.T) {
-	untrusted := httptest.NewTLSServer(nil)
-	defer untrusted.Close()
-	notFoundURL := startServer(t, http.NotFoundHandler())
-	urls := []string{untrusted.URL, strings.Replace(notFoundURL, "http:", "https:", 1), notFoundURL}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	config := client.Config{ReplicaURLs: urls, RetryTimeout: time.Hour}
-	_, err := newClient(t, config).GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	require.ErrorContains(t, err, "404")
-	_, err = newClient(t, config).GetVerdict(ctx, &bcrv1.GetVerdictRequest{})
-	require.ErrorContains(t, err, "404")
-	require.NoError(t, ctx.Err())
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		untrusted := network.newUnstartedServer(t, nil)
+		untrusted.StartTLS()
+		notFoundURL := network.startServer(t, http.NotFoundHandler())
+		urls := []string{untrusted.URL, strings.Replace(notFoundURL, "http:", "https:", 1), notFoundURL}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		config := client.Config{ReplicaURLs: urls, RetryTimeout: time.Hour}
+		_, err := network.newClient(t, config).GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+		require.ErrorContains(t, err, "404")
+		_, err = network.newClient(t, config).GetVerdict(ctx, &bcrv1.GetVerdictRequest{})
+		require.ErrorContains(t, err, "404")
+		require.NoError(t, ctx.Err())
 
-	recoveringURL := startReplica(t, &fakeReplica{script: []error{newError(apierror.NoQuorum), nil}})
-	registry := newClient(t, client.Config{ReplicaURLs: append([]string{recoveringURL}, urls...)})
-	_, err = registry.SubmitTransfer(ctx, &bcrv1.SubmitTransferRequest{})
-	require.NoError(t, err)
+		recoveringURL := network.startReplica(t, &fakeReplica{script: []error{newError(apierror.NoQuorum), nil}})
+		registry := network.newClient(t, client.Config{ReplicaURLs: append([]string{recoveringURL}, urls...)})
+		_, err = registry.SubmitTransfer(ctx, &bcrv1.SubmitTransferRequest{})
+		require.NoError(t, err)
+	})
 }
 
 func TestCallEndsOnceEveryURLIsMisconfiguredAfterATransientFailure(t *testing.T) {
-	var requestCount atomic.Int32
-	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if requestCount.Add(1) == 1 {
-			panic(http.ErrAbortHandler)
-		}
-		http.NotFound(writer, request)
-	}))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	config := client.Config{ReplicaURLs: []string{url, startServer(t, http.NotFoundHandler())}, RetryTimeout: time.Hour}
-	_, err := newClient(t, config).GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	require.ErrorContains(t, err, "404")
-	require.NoError(t, ctx.Err())
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		var requestCount atomic.Int32
+		url := network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) == 1 {
+				panic(http.ErrAbortHandler)
+			}
+			http.NotFound(writer, request)
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		config := client.Config{ReplicaURLs: []string{url, network.startServer(t, http.NotFoundHandler())}, RetryTimeout: time.Hour}
+		_, err := network.newClient(t, config).GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
+		require.ErrorContains(t, err, "404")
+		require.NoError(t, ctx.Err())
+	})
 }
 
 func TestClientLeavesASilentReplica(t *testing.T) {
-	silentURL := startServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
-	healthyURL := startReplica(t, &fakeReplica{script: []error{nil}})
-	var attemptURLs []string
-	recordAttempt := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			attemptURLs = append(attemptURLs, client.GetAttemptURL(ctx))
-			return next(ctx, request)
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		silentURL := network.startServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+		healthyURL := network.startReplica(t, &fakeReplica{script: []error{nil}})
+		var attemptURLs []string
+		recordAttempt := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+			return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+				attemptURLs = append(attemptURLs, client.GetAttemptURL(ctx))
+				return next(ctx, request)
+			}
+		})
+		registry := network.newClient(t, client.Config{ReplicaURLs: []string{silentURL, healthyURL}, Interceptors: []connect.Interceptor{recordAttempt}})
+		for range 2 {
+			_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+			require.NoError(t, err)
 		}
+		require.Equal(t, []string{silentURL, healthyURL, healthyURL}, attemptURLs)
 	})
-	registry := newClient(t, client.Config{ReplicaURLs: []string{silentURL, healthyURL}, Interceptors: []connect.Interceptor{recordAttempt}})
-	for range 2 {
-		_, err := registry.SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
-		require.NoError(t, err)
-	}
-	require.Equal(t, []string{silentURL, healthyURL, healthyURL}, attemptURLs)
 }
 
 func TestVerdictReadLeavesASilentReplica(t *testing.T) {
@@ -236,15 +247,17 @@ func TestFollowDecisionsResumesWithoutGapOrRepeat(t *testing.T) {
 }
 
 func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
-	var attemptCount atomic.Int64
-	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		attemptCount.Add(1)
-		_ = connect.NewErrorWriter().Write(writer, request, connecterror.Encode(newError(apierror.Overloaded)))
-	}))
-	registry := newClient(t, client.Config{ReplicaURLs: slices.Repeat([]string{url}, 7), RetryTimeout: 200 * time.Millisecond})
-	_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
-	require.Equal(t, apierror.Overloaded, apierror.ReasonOf(err))
-	require.LessOrEqual(t, attemptCount.Load(), int64(4)) // The shortest backoffs are 0, 40, 80 and 160 ms.
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		var attemptCount atomic.Int64
+		url := network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			attemptCount.Add(1)
+			_ = connect.NewErrorWriter().Write(writer, request, connecterror.Encode(newError(apierror.Overloaded)))
+		}))
+		registry := network.newClient(t, client.Config{ReplicaURLs: slices.Repeat([]string{url}, 7), RetryTimeout: 200 * time.Millisecond})
+		_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
+		require.Equal(t, apierror.Overloaded, apierror.ReasonOf(err))
+		require.LessOrEqual(t, attemptCount.Load(), int64(4)) // The shortest backoffs are 0, 40, 80 and 160 ms.
+	})
 }
 
 func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
@@ -308,22 +321,23 @@ func TestOutcomeOfAProxyStatus(t *testing.T) {
 		"refusal does not resolve unknown": {[]int{504, 413}, apierror.OutcomeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			config := client.Config{RetryTimeout: 100 * time.Millisecond}
-			for _, status := range test.statuses {
-				refuse := func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "refused", status) }
-				config.ReplicaURLs = append(config.ReplicaURLs, startServer(t, http.HandlerFunc(refuse)))
-			}
-			_, err := newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
-			require.Equal(t, test.expected, apierror.ReasonOf(err))
+			runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+				config := client.Config{RetryTimeout: 100 * time.Millisecond}
+				for _, status := range test.statuses {
+					refuse := func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "refused", status) }
+					config.ReplicaURLs = append(config.ReplicaURLs, network.startServer(t, http.HandlerFunc(refuse)))
+				}
+				_, err := network.newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+				require.Equal(t, test.expected, apierror.ReasonOf(err))
+			})
 		})
 	}
 }
 
 // startScriptedProxy answers the first requests with statuses, and passes the others to next.
-func startScriptedProxy(t *testing.T, next http.HandlerFunc, statuses ...int) string {
+func startScriptedProxy(t *testing.T, network *simulatedNetwork, next http.HandlerFunc, statuses ...int) string {
 	var requestCount atomic.Int32
-	return startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodPost { // The client's probes do not advance the script.
 			return
 		}
@@ -336,20 +350,24 @@ func startScriptedProxy(t *testing.T, next http.HandlerFunc, statuses ...int) st
 }
 
 func TestCallOutlastsAMissingRouteThatFollowsABadGateway(t *testing.T) {
-	sendSuccess := func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Type", "application/proto")
-	}
-	url := startScriptedProxy(t, sendSuccess, http.StatusBadGateway, http.StatusNotFound, http.StatusNotFound)
-	config := client.Config{ReplicaURLs: []string{url}, AttemptTimeout: time.Minute, RetryTimeout: time.Hour}
-	_, err := newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
-	require.NoError(t, err)
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		sendSuccess := func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/proto")
+		}
+		url := startScriptedProxy(t, network, sendSuccess, http.StatusBadGateway, http.StatusNotFound, http.StatusNotFound)
+		config := client.Config{ReplicaURLs: []string{url}, AttemptTimeout: time.Minute, RetryTimeout: time.Hour}
+		_, err := network.newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+		require.NoError(t, err)
+	})
 }
 
 func TestRefusalOfASoleProxyAfterABadGatewayLeavesTheOutcomeUnknown(t *testing.T) {
-	for _, status := range []int{http.StatusNotFound, http.StatusForbidden, http.StatusRequestEntityTooLarge} {
-		refuse := func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "refused", status) }
-		config := client.Config{ReplicaURLs: []string{startScriptedProxy(t, refuse, http.StatusBadGateway)}, RetryTimeout: 200 * time.Millisecond}
-		_, err := newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
-		require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err), "HTTP %d", status)
-	}
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		for _, status := range []int{http.StatusNotFound, http.StatusForbidden, http.StatusRequestEntityTooLarge} {
+			refuse := func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "refused", status) }
+			config := client.Config{ReplicaURLs: []string{startScriptedProxy(t, network, refuse, http.StatusBadGateway)}, RetryTimeout: 200 * time.Millisecond}
+			_, err := network.newClient(t, config).SubmitTransfer(t.Context(), &bcrv1.SubmitTransferRequest{})
+			require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err), "HTTP %d", status)
+		}
+	})
 }
