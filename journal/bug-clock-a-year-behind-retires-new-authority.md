@@ -1,9 +1,12 @@
-# A clock over a year behind at `add-authority` retires the new authority (open)
+# A clock over a year behind at `add-authority` retired the new authority
 
 - **Found by:** an independent tester, which was a model.
-- **Reproduction:** `clock-a-year-behind-retires-new-authority`.
-- **Symptom:** every replica takes the new authority for retired, and the first one with a new certificate does not become ready. Restarting all replicas together repairs it. Nothing is lost.
-- **Cause:** the [poll for retired authorities](bug-old-disk-image-trusts-retired-authority.md) orders them by date. A new authority is dated only after those that are valid on the operator's clock.
-- **Failed attempt:** dating it after every predecessor. One wrong clock then made all later authorities invalid, which was worse.
-- **Not tried:** refusing `add-authority` if no authority is valid on that clock.
-- **Test:** `TestKnownIssueClockAYearBehindDatesNewAuthorityFirst`, which is expected to fail.
+- **Reproduction:** `clock-a-year-behind-retires-new-authority`. It signs the new certificate again with earlier dates, which undoes the fix, so it was rerun with `AddAuthority` itself on a clock 400 days behind.
+- **Symptom:** every replica took the new authority for retired, and the first one with a new certificate did not become ready. Restarting all replicas together repaired it. Nothing was lost.
+- **Cause:** the [poll for retired authorities](bug-old-disk-image-trusts-retired-authority.md) ordered them by `NotBefore`. That could follow only the predecessors that were valid on the operator's clock.
+- **Failed attempt:** a `NotBefore` after that of every predecessor. One wrong clock then made all later authorities invalid, which was worse.
+- **Rejected:** refusing `add-authority` if no authority is valid on that clock. A clock that is behind looks like an authority from a clock that was ahead, which could then not be replaced.
+- **Fix:** replicas order the authorities by `NotAfter`, and a new one expires at least a second after every predecessor. A later expiry makes no certificate invalid.
+  The releases set it ten years after the creation, so their authorities keep their order.
+- **Tests:** `TestOrderOfAuthoritiesDoesNotDependOnTheClockAtTheirCreation` and `TestAddedAuthorityIsValidAndExpiresAfterEachPredecessor`.
+- **Cost:** after a clock that was ahead, later authorities are valid for more than ten years. The certificates that they issue are not.

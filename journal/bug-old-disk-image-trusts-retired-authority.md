@@ -38,4 +38,4 @@ inbound connections in its first two election timeouts, and the refusal could ou
 **Failed attempts in the fix:** An early `retire-authority` ended the quorum, because one answer sufficed (`early-retire-authority-ends-quorum`). A recovered replica now ignores a member that has not, even during an outage (`early-retire-authority-ends-quorum-after-short-outage`)
 (`TestEarlyRetirementOnOneReplicaKeepsTheQuorum`). Such an answer does not count for the majority either; that was found by reading, and has no test. An authority's age came from the order of the file (`appended-authority-is-taken-for-retired`), and now from its certificate
 (`TestAgeOfAnAuthorityDoesNotDependOnTheOrderOfTheFile`). A clock that was ahead at `bcr init` then reversed the order (`clock-ahead-at-init-retires-new-authority`), so a new authority
-is dated after each earlier one that is already valid (`tied-authority-dates-depend-on-file-order`, `future-authority-date-is-inherited`, `TestAddedAuthorityIsValidAndNewerThanEachValidOne`).
+[expires after each earlier one](bug-clock-a-year-behind-retires-new-authority.md), and that date gives the order (`tied-authority-dates-depend-on-file-order`, `future-authority-date-is-inherited`).

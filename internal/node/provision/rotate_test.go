@@ -1,7 +1,6 @@
 package provision_test
 
 import (
-	"crypto/x509"
 	"os"
 	"path/filepath"
 	"testing"
@@ -211,43 +210,23 @@ func TestRepeatedTokenRotationRetiresTheOriginalTokenAfterAnyInterruption(t *tes
 	}
 }
 
-func TestAddedAuthorityIsValidAndNewerThanEachValidOne(t *testing.T) {
-	layout := initializeLayout(t)
-	addAuthority := func(t *testing.T) (added, previous *x509.Certificate) {
-		_, err := provision.AddAuthority(layout)
-		require.NoError(t, err)
-		document, err := genesis.Load(layout.GenesisPath())
-		require.NoError(t, err)
-		authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
-		require.NoError(t, err)
-		require.False(t, authorities[0].NotBefore.After(time.Now()))
-		return authorities[0], authorities[1]
+func TestAddedAuthorityIsValidAndExpiresAfterEachPredecessor(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	layout, initializedAt := initializeLayout(t), time.Now()
+	for _, clockOffset := range []time.Duration{-20 * year, -2 * year, time.Hour, 0, 0, 2 * year, 0, 30 * year, 0} {
+		synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000.
+			time.Sleep(time.Until(initializedAt.Add(clockOffset)))
+			_, err := provision.AddAuthority(layout)
+			require.NoError(t, err)
+			document, err := genesis.Load(layout.GenesisPath())
+			require.NoError(t, err)
+			authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
+			require.NoError(t, err)
+			added := authorities[0]
+			require.WithinRange(t, time.Now(), added.NotBefore, added.NotAfter, "clock offset %v", clockOffset)
+			for _, predecessor := range authorities[1:] {
+				require.True(t, added.NotAfter.After(predecessor.NotAfter), "clock offset %v", clockOffset)
+			}
+		})
 	}
-	initializedAt := time.Now()
-	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000, when the first authority is not yet valid.
-		addAuthority(t)
-	})
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(initializedAt.Add(time.Hour)))
-		addAuthority(t)
-	})
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(initializedAt))
-		added, previous := addAuthority(t)
-		require.True(t, added.NotBefore.After(previous.NotBefore))
-	})
-}
-
-// Expected to fail: an added authority should count as the newest. The test passes while it does not if the clock is over a year behind.
-func TestKnownIssueClockAYearBehindDatesNewAuthorityFirst(t *testing.T) {
-	layout := initializeLayout(t)
-	synctest.Test(t, func(t *testing.T) { // Its clock starts in 2000.
-		_, err := provision.AddAuthority(layout)
-		require.NoError(t, err)
-	})
-	document, err := genesis.Load(layout.GenesisPath())
-	require.NoError(t, err)
-	authorities, err := pki.ParseCertificates([]byte(document.CACertificate))
-	require.NoError(t, err)
-	require.True(t, authorities[0].NotBefore.Before(authorities[1].NotBefore))
 }

@@ -37,17 +37,17 @@ type Authority struct {
 	issuer tls.Certificate
 }
 
-// NewAuthority generates a self-signed authority. Its validity begins after that of each predecessor that is already valid,
-// because replicas order the authorities by that time.
+// NewAuthority generates a self-signed authority. It expires after each predecessor, whatever the clock says, because replicas
+// order the authorities by that time. Unlike a later NotBefore, a later NotAfter cannot make it invalid.
 func NewAuthority(predecessors ...*x509.Certificate) (*Authority, error) {
-	var notBefore time.Time
+	var notAfter time.Time
 	for _, predecessor := range predecessors {
-		if next := predecessor.NotBefore.Add(time.Second); next.After(notBefore) && next.Before(time.Now()) {
-			notBefore = next
+		if next := predecessor.NotAfter.Add(time.Second); next.After(notAfter) {
+			notAfter = next
 		}
 	}
 	pair, err := issueCertificate(nil, &x509.Certificate{
-		NotBefore: notBefore,
+		NotAfter: notAfter,
 		// Some TLS libraries try only the first trusted authority with a matching subject.
 		Subject:               pkix.Name{CommonName: "bcr cluster CA", SerialNumber: rand.Text()},
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -133,10 +133,10 @@ func issueCertificate(issuer *tls.Certificate, template *x509.Certificate) (KeyP
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	if earliest := time.Now().Add(-clockSkewAllowance); !template.IsCA || template.NotBefore.Before(earliest) {
-		template.NotBefore = earliest
+	template.NotBefore = time.Now().Add(-clockSkewAllowance)
+	if earliestExpiry := time.Now().AddDate(validityYears, 0, 0); template.NotAfter.Before(earliestExpiry) {
+		template.NotAfter = earliestExpiry
 	}
-	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)

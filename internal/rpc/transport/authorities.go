@@ -25,8 +25,8 @@ type authority struct {
 }
 
 func newAuthorities(identity *pki.PeerIdentity) (authorities []*authority) {
-	compareAge := func(left, right *x509.Certificate) int { return right.NotBefore.Compare(left.NotBefore) }
-	// The operator may have reordered the file. Within one second, it has the newer authority first.
+	compareAge := func(left, right *x509.Certificate) int { return right.NotAfter.Compare(left.NotAfter) }
+	// The operator may have reordered the file. Only an earlier release wrote equal dates, with the newer authority first.
 	for _, certificate := range slices.SortedStableFunc(slices.Values(identity.ListAuthorities()), compareAge) {
 		authorities = append(authorities, &authority{hash: sha256.Sum256(certificate.Raw)})
 	}
