@@ -12,5 +12,6 @@
 - **Failed attempt:** finding the parents by their names failed below a linked working directory (`restored-replica-does-not-start-with-relative-path`,
   `TestSyncTreeAcceptsAPathRelativeToALinkedWorkingDirectory`). Following only `..` missed a link to the directory (`restore-sync-misses-link-to-replica-directory`, `restore-sync-misses-link-in-parent-path`,
   `TestSyncTreeSyncsTheEntryOfALinkToItsRoot`).
-- **Open:** a new link that only another link names is not synced (`restore-sync-misses-link-behind-link`, `TestKnownIssueLinkBehindALinkIsNotSynced`). The data survives, but the path to it does not. No fix was tried.
+- **Failed attempt:** following only the names in the given path missed a new link that another link names. The data survived, but the path to it did not.
+  The sync now follows the target of each link too (`restore-sync-misses-link-behind-link`, `TestSyncTreeSyncsTheEntryOfALinkBehindALink`).
 - **Cost:** that start waits until the copy is on the disk.

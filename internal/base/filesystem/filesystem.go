@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/gofrs/flock"
@@ -172,11 +173,33 @@ func SyncTree[File syncCloser](open func(string) (File, error), root string) err
 			return err
 		}
 	})
-	err = cmp.Or(err, syncAncestors(syncPath, root+"/.."))
-	for path := filepath.Clean(root); err == nil && path != filepath.Dir(path); path = filepath.Dir(path) { // Each name may be a link.
-		err = syncAncestors(syncPath, filepath.Dir(path))
+	if err := cmp.Or(err, syncAncestors(syncPath, root+"/..")); err != nil {
+		return err
 	}
-	return err
+	return syncPathEntries(syncPath, "./", root, 0)
+}
+
+// syncPathEntries calls syncAncestors for the directory of each name in path, and in the target of each link among them. A
+// relative path starts at directory, which ends in a slash. linkDepth is the number of links that led to path.
+func syncPathEntries(syncPath func(string) error, directory, path string, linkDepth int) error {
+	if linkDepth > maxLinkCount {
+		return &fs.PathError{Op: "sync", Path: path, Err: syscall.ELOOP}
+	}
+	if filepath.IsAbs(path) {
+		directory = "/"
+	}
+	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
+		if err := syncAncestors(syncPath, directory+"."); err != nil {
+			return err
+		}
+		if target, err := os.Readlink(directory + name); err == nil {
+			if err := syncPathEntries(syncPath, directory, target, linkDepth+1); err != nil {
+				return err
+			}
+		}
+		directory += name + "/"
+	}
+	return nil
 }
 
 // syncAncestors calls syncPath for path and each directory above it. Only the kernel resolves ".." after a link, so it cleans no path.

@@ -76,10 +76,20 @@ func TestSyncTreeSyncsTheEntryOfALinkToItsRoot(t *testing.T) {
 	}
 }
 
-// Expected to fail: every link on the way to root should be durable. The test passes while one that another link names is not.
-func TestKnownIssueLinkBehindALinkIsNotSynced(t *testing.T) {
-	outer, inner := filepath.Join(t.TempDir(), "outer"), filepath.Join(t.TempDir(), "inner")
-	require.NoError(t, os.Symlink(t.TempDir(), inner))
-	require.NoError(t, os.Symlink(inner, outer))
-	require.False(t, isSyncedWithTree(t, outer, filepath.Dir(inner)))
+func TestSyncTreeSyncsTheEntryOfALinkBehindALink(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"outer", "middle/child", "inner", "disk/child", "disk/replica", "unrelated"} {
+		require.NoError(t, os.MkdirAll(name, 0o700))
+	}
+	innerLink, err := filepath.Abs("inner/link")
+	require.NoError(t, err)
+	for link, target := range map[string]string{"outer/link": "../middle/child/../link/", "middle/link": innerLink + "/..", "inner/link": "../disk/child"} {
+		require.NoError(t, os.Symlink(target, link))
+	}
+	for _, root := range []string{"outer/link", "outer/link/replica", "outer/link/replica/"} {
+		for _, directory := range []string{"outer", "middle", "inner", "disk"} {
+			require.True(t, isSyncedWithTree(t, root, directory), "root %s, directory %s", root, directory)
+		}
+		require.False(t, isSyncedWithTree(t, root, "unrelated"), root)
+	}
 }
