@@ -1,8 +1,10 @@
-# `cluster remove` does not end while claims outrun a slow disk (open)
+# `cluster remove` did not end while claims outran a slow disk
 
 - **Found by:** an independent tester, which was a model.
 - **Reproduction:** `remove-never-ends-on-slow-disk-under-load`.
-- **Symptom:** a needed replica took 100 ms to open a file, and 12 claims were sealed each second. `remove` did not end. Nothing is lost.
-- **Cause:** the verification of the bodies follows the newest claim, and does not stop at the command's commit index.
-- **Attempts:** none.
-- **Test:** `TestKnownIssueVerificationFollowsNewClaims`, which is expected to fail.
+- **Symptom:** a needed replica took 100 ms to open a file, and 12 claims were sealed each second. `remove` did not end. Nothing was lost.
+- **Cause:** the [verification of the bodies](bug-remove-drops-last-intact-body.md) followed the newest claim, and did not stop at the command's commit index.
+- **Fix:** a replica reads up to the last claim that it has applied when the request arrives, which includes that commit index. It still copies every later body that it lacks.
+- **Test:** `TestVerificationEndsAtTheClaimsThatPrecededIt`.
+- **Cost:** a body that is sealed during the verification may not be read back. Each seal writes and syncs a new record, so that body has had about as little time to be damaged as the first one that was read.
+- **Failed attempts:** none.

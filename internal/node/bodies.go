@@ -20,6 +20,15 @@ func (b sealedBodies) GetAppliedIndex() uint64 {
 	return uint64(view.CommitIndex())
 }
 
+func (b sealedBodies) GetLastSequence() (uint64, error) {
+	view, err := b.state.View()
+	if err != nil {
+		return 0, err
+	}
+	defer view.Release()
+	return uint64(view.LastSequence()), nil
+}
+
 func (b sealedBodies) IsSealed(claimID common.Hash) (bool, error) {
 	view, err := b.state.View()
 	if err != nil {

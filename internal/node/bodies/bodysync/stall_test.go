@@ -318,17 +318,23 @@ func (s growingState) ListBodies(afterSequence uint64) ([]Reference, uint64, err
 	return s.State.ListBodies(afterSequence)
 }
 
-// Expected to fail: a verification should end at the claims that preceded it. The test passes while it follows the later ones.
-func TestKnownIssueVerificationFollowsNewClaims(t *testing.T) {
-	const maxClaimCount = 100
+func TestVerificationEndsAtTheClaimsThatPrecededIt(t *testing.T) {
+	const initialClaimCount, maxAddedCount = 7, 100
 	cluster := newCluster(t)
-	receiver, claimCount := cluster.replicas[1], 0
+	for range initialClaimCount {
+		cluster.sealClaim(1)
+	}
+	receiver, addedCount := cluster.replicas[1], 0
 	receiver.config.State = growingState{receiver.config.State, func() {
-		if claimCount < maxClaimCount {
-			claimCount++
+		if addedCount < maxAddedCount {
+			addedCount++
 			cluster.sealClaim(1)
 		}
 	}}
-	require.NoError(t, receiver.verifyBodies(t.Context(), 1))
-	require.Equal(t, maxClaimCount, claimCount)
+	for range 2 { // A repeated call may have a later commit index, so it also reads the claims sealed since the first.
+		sealedCount := cluster.state.GetAppliedIndex()
+		require.NoError(t, receiver.verifyBodies(t.Context(), 1))
+		require.GreaterOrEqual(t, receiver.verifier.sequence, sealedCount)
+		require.Less(t, addedCount, maxAddedCount)
+	}
 }

@@ -44,6 +44,8 @@ func (s *sharedState) listSealed() []Reference {
 
 func (s *sharedState) GetAppliedIndex() uint64 { return uint64(len(s.listSealed())) }
 
+func (s *sharedState) GetLastSequence() (uint64, error) { return uint64(len(s.listSealed())), nil }
+
 func (s *sharedState) IsSealed(claimID common.Hash) (bool, error) {
 	return slices.ContainsFunc(s.listSealed(), func(sealed Reference) bool { return sealed.ClaimID == claimID }), nil
 }

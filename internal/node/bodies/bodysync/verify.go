@@ -27,15 +27,22 @@ func (s *Syncer) WaitVerified(ctx context.Context, replicaIDs []uint64, required
 }
 
 // verifyBodies makes the next copy treat every damaged body as missing. It does not take copyLock, because it can last for hours.
+//
+// It ends at the claims sealed before the call, because a load may outrun the reads. The body of a later claim was written and
+// synced for that seal, so it has had about as little time to be damaged as the first body that this call reads.
 func (s *Syncer) verifyBodies(ctx context.Context, startIndex uint64) error {
+	endSequence, err := s.config.State.GetLastSequence()
+	if err != nil {
+		return err
+	}
 	for {
-		if isAtEnd, err := s.verifyNextBodies(ctx, startIndex); err != nil || isAtEnd {
+		if isAtEnd, err := s.verifyNextBodies(ctx, startIndex, endSequence); err != nil || isAtEnd {
 			return err
 		}
 	}
 }
 
-func (s *Syncer) verifyNextBodies(ctx context.Context, startIndex uint64) (isAtEnd bool, err error) {
+func (s *Syncer) verifyNextBodies(ctx context.Context, startIndex, endSequence uint64) (isAtEnd bool, err error) {
 	if err := s.verifyLock.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
@@ -59,5 +66,7 @@ func (s *Syncer) verifyNextBodies(ctx context.Context, startIndex uint64) (isAtE
 	if !s.verifier.hasReachedEnd {
 		s.copiedCount.Add(1)
 	}
-	return false, nil
+	isAtEnd = lastSequence >= endSequence
+	s.verifier.hasReachedEnd = s.verifier.hasReachedEnd || isAtEnd
+	return isAtEnd, nil
 }
