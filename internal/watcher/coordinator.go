@@ -45,6 +45,7 @@ type coordinator struct {
 	runningCounts [taskKindCount]int
 	workers       sync.WaitGroup
 	completions   chan completion
+	mergeLimits   [taskKindCount]mergeLimit
 	// blockingIndex is the lowest watermark that passes another claim. It starts at 1, because the claims before the
 	// starting cursor may not have been reported.
 	blockingIndex uint64
@@ -135,6 +136,7 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 
 func (c *coordinator) completeTask(completed *task, result outcome) {
 	c.runningCounts[completed.kind]--
+	c.mergeLimits[completed.kind].recordSample(result.fastestSample)
 	isSettlement := completed.kind.isRefutation() && result.err == nil && !result.isComplete
 	if isSettlement {
 		c.endOutage()
@@ -152,8 +154,8 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	if isSettlement {
 		c.scheduleEvidence(completed.claims[0], result.status)
 	}
-	if result.successor != nil {
-		c.scheduleTask(result.successor)
+	for _, successor := range result.successors {
+		c.scheduleTask(successor)
 	}
 	for _, disputed := range result.disputed {
 		switch {
@@ -268,7 +270,7 @@ func (c *coordinator) startTasks(ctx context.Context) {
 	}
 	for kind := range taskKindCount {
 		for len(c.queues[kind]) > 0 && c.canStart(kind) {
-			started := c.queues[kind].popTask()
+			started := c.mergeQueuedCounts(c.queues[kind].popTask())
 			started.holdsWatermark = c.sweeper.designation.Load() != nil && len(c.openTasks) > 0 && c.openTasks[0].task == started
 			c.runningCounts[kind]++
 			c.workers.Go(func() {

@@ -3,9 +3,9 @@ package watcher
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 )
@@ -67,10 +67,20 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			remaining = append(remaining, sealed)
 		}
 	}
-	if len(remaining) > 0 {
-		result.successor = s.newRepeatedCountTask(batch, remaining)
-	}
+	result.successors = s.newRepeatedCountTasks(batch, remaining, result.hasTimedOut)
 	return result
+}
+
+// newRepeatedCountTasks halves the claims after a timeout, because the same batch might never end in time.
+func (s *sweeper) newRepeatedCountTasks(previous *task, claims []sealedClaim, hasTimedOut bool) (repeated []*task) {
+	partLength := len(claims)
+	if hasTimedOut {
+		partLength = (partLength + 1) / 2
+	}
+	for part := range slices.Chunk(claims, max(1, partLength)) {
+		repeated = append(repeated, s.newRepeatedCountTask(previous, part))
+	}
+	return repeated
 }
 
 func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *task {
@@ -104,6 +114,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
 		}
 	}
+	result.fastestSample, result.hasTimedOut = checker.fastestSample, checker.hasTimedOut
 	return unchecked, failures
 }
 
@@ -130,15 +141,13 @@ func (w *Watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
 	}
 }
 
-func (s *sweeper) countPackedClaims(ctx context.Context, packed *task, message feedMessage) outcome {
+func (s *sweeper) countPackedClaims(ctx context.Context, packed *task) outcome {
 	if s.Key == nil && !s.isSeries {
 		defer s.Indexes.acquireBackgroundSlot()()
 		ctx = index.WithSharedVerification(ctx, time.Since(packed.creationTime)+feedSpread)
 	}
 	buffer := claimBufferPool.Get().(*claimBuffer)
 	defer claimBufferPool.Put(buffer)
-	buffer.records, _ = claim.DecodeSweepRecords(buffer.records[:0], message.GetRecords()) // decodeMessage has succeeded.
-	buffer.claims = message.appendClaims(buffer.claims[:0], buffer.records[:packed.claimCount], 0)
-	packed.claims = buffer.claims
+	packed.claims = packed.unpackClaims(buffer)
 	return s.countClaims(ctx, packed)
 }

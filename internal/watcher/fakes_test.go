@@ -39,8 +39,8 @@ type fakeIndex struct {
 	checkpoint    atomic.Pointer[ledger.Checkpoint]
 	missingHeight uint64
 	headHeight    atomic.Uint64
-	// scopeLatency is the time to count one scope.
-	scopeLatency time.Duration
+	// scopeLatency is the time to count one scope, and requestLatency the further time of each count.
+	scopeLatency, requestLatency time.Duration
 	// inventedHeight, unless 0, is the height of an event that the chain does not have.
 	inventedHeight atomic.Uint64
 	isSilent       atomic.Bool
@@ -58,10 +58,14 @@ func (f *fakeIndex) scanPositions(scope claim.Scope) []ledger.Position {
 func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
 	if f.isSilent.Load() {
 		<-ctx.Done()
+	}
+	if latency := f.requestLatency + f.scopeLatency*time.Duration(len(scopes)); latency > 0 {
+		_ = wait.Sleep(ctx, latency) // The next line checks ctx.
+	}
+	if ctx.Err() != nil {
 		copy(results, slices.Repeat([]index.CountResult{{Err: ctx.Err()}}, len(results)))
 		return
 	}
-	time.Sleep(f.scopeLatency * time.Duration(len(scopes)))
 	for i, scope := range scopes {
 		results[i] = index.CountResult{Count: uint64(len(f.scanPositions(scope))), Checkpoint: f.checkpoint.Load()}
 		if scope.ThroughHeight > f.headHeight.Load() {

@@ -72,7 +72,7 @@ func (s *sweeper) newDeferredReadTask(registryEpoch uint64, sequences sequenceRa
 		if err != nil {
 			return outcome{err: err}
 		}
-		return outcome{successor: s.newCountTask(settledWork, claims), unread: sequenceRange{sequences.first + uint64(len(claims)), sequences.end}}
+		return outcome{successors: []*task{s.newCountTask(settledWork, claims)}, unread: sequenceRange{sequences.first + uint64(len(claims)), sequences.end}}
 	}, nil)
 	read.firstSequence = sequences.first
 	return read

@@ -67,8 +67,11 @@ func (s *IndexSet) Add(name string, added index.Index) {
 	}
 }
 
+// isLocal reports whether every index is a local directory, so that a count waits for no server.
+func (s *IndexSet) isLocal() bool { return s.backgroundSlots != nil }
+
 func (s *IndexSet) acquireBackgroundSlot() (release func()) {
-	if s.backgroundSlots == nil {
+	if !s.isLocal() {
 		return func() {}
 	}
 	s.backgroundSlots <- struct{}{}
@@ -162,6 +165,10 @@ type checker struct {
 	results   []checkResult
 	// comparison is the latest one of the batch, whose claims mostly share it.
 	comparison *chainComparison
+	// fastestSample is that of the fastest index that can pass the batch's claims.
+	fastestSample countSample
+	// hasTimedOut reports that an index reached queryTimeout with the batch.
+	hasTimedOut bool
 }
 
 // checkerPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
@@ -186,6 +193,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
+	c.fastestSample, c.hasTimedOut = countSample{}, false
 	for i := range claims {
 		c.scopes[i] = claims[i].getScope(c.sourceID)
 		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
@@ -197,9 +205,12 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 			}
 			continue
 		}
-		c.countEvents(ctx, source)
+		sample, canPass := c.countEvents(ctx, source), position == 0 || !c.isSigning
+		if canPass && sample.estimateCapacity() > c.fastestSample.estimateCapacity() {
+			c.fastestSample = sample
+		}
 		for i, count := range c.counts {
-			if result := &c.results[i]; result.addCount(source, count, &claims[i], position == 0 || !c.isSigning) && !result.isComplete {
+			if result := &c.results[i]; result.addCount(source, count, &claims[i], canPass) && !result.isComplete {
 				c.addComparison(ctx, result, source, count.Checkpoint, &claims[i])
 			}
 		}
@@ -210,13 +221,23 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	return c.results
 }
 
-func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
+// countEvents fills c.counts. The sample omits the scopes that source could not count.
+func (c *checker) countEvents(ctx context.Context, source *namedIndex) countSample {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	startTime := time.Now()
 	source.CountEvents(ctx, c.scopes, c.counts)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(c.indexes) > 1 && !source.isPaused.Swap(true) {
+	hasTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
+	if c.hasTimedOut = c.hasTimedOut || hasTimedOut; hasTimedOut && len(c.indexes) > 1 && !source.isPaused.Swap(true) {
 		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
 	}
+	sample := countSample{duration: time.Since(startTime)}
+	for i := range c.counts {
+		if c.counts[i].Err == nil {
+			sample.claimCount++
+		}
+	}
+	return sample
 }
 
 // resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.

@@ -1,7 +1,6 @@
 package watcher
 
 import (
-	"context"
 	"fmt"
 	"sync"
 
@@ -124,9 +123,8 @@ func (s *sweeper) prepareMessage(response *bcrv1.StreamSweepResponse, filters fi
 	}
 	unassignedCount := len(buffer.records) - int(response.GetAssignedCount())
 	if unassignedCount > 0 {
-		packed := s.newTask(backupCount, func(s *sweeper, ctx context.Context, packed *task) outcome {
-			return s.countPackedClaims(ctx, packed, message)
-		}, nil)
+		packed := s.newTask(backupCount, (*sweeper).countPackedClaims, nil)
+		packed.packed = &message
 		for i := range unassignedCount {
 			packed.includeRecord(&buffer.records[i], message.filters[i])
 		}

@@ -39,6 +39,8 @@ type task struct {
 	run  func(*sweeper, context.Context, *task) outcome
 	// claims are in seal order. A refutation or a submission of evidence has one.
 	claims []sealedClaim
+	// packed, unless nil, is the message whose first claimCount records are the claims. They are decoded only to be counted.
+	packed *feedMessage
 	// startTime, unless zero, is the earliest time of the next call of run.
 	creationTime, startTime time.Time
 	backoff                 wait.Backoff
@@ -66,12 +68,25 @@ func (t *task) includeRecord(record *claim.SweepRecord, filter *claim.Filter) {
 	}
 }
 
+// unpackClaims returns the task's claims. Those of a packed task are valid until the next use of buffer.
+func (t *task) unpackClaims(buffer *claimBuffer) []sealedClaim {
+	if t.packed == nil {
+		return t.claims
+	}
+	buffer.records, _ = claim.DecodeSweepRecords(buffer.records[:0], t.packed.GetRecords()) // decodeMessage has succeeded.
+	buffer.claims = t.packed.appendClaims(buffer.claims[:0], buffer.records[:t.claimCount], 0)
+	return buffer.claims
+}
+
 // outcome is the result of running a task. The claims of a count that it does not list are resolved.
 type outcome struct {
 	// err, if set, makes the task run again after a backoff.
 	err error
-	// successor, unless nil, counts the claims that have no result yet.
-	successor *task
+	// successors count the claims that have no result yet.
+	successors []*task
+	// fastestSample and hasTimedOut are those of the checker of a count.
+	fastestSample countSample
+	hasTimedOut   bool
 	// disputed has the claims with a surplus, and settled those that were settled before an index could count them.
 	disputed, settled []sealedClaim
 	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.

@@ -1,0 +1,98 @@
+package watcher_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sealTrueClaims seals 20 claims a second, each in its own message of the feed.
+func (f *fixture) sealTrueClaims(claimCount int) {
+	for range claimCount {
+		f.sealClaim(statusOpen, 2, 2)
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestWatcherKeepsUpWithSlowIndexes(t *testing.T) {
+	const claimCount = 1200
+	for name, test := range map[string]struct {
+		latencies          []time.Duration
+		hasKey, isAssigned bool
+	}{
+		"second, with a key":           {[]time.Duration{0, 3 * time.Second}, true, true},
+		"second, with a key, a backup": {[]time.Duration{0, 3 * time.Second}, true, false},
+		"second":                       {[]time.Duration{0, 3 * time.Second}, false, true},
+		"first":                        {[]time.Duration{3 * time.Second, 0}, false, true},
+		"first, a backup":              {[]time.Duration{3 * time.Second, 0}, false, false},
+		"only":                         {[]time.Duration{3 * time.Second}, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				f.index.requestLatency = test.latencies[0]
+				for _, latency := range test.latencies[1:] {
+					f.addIndex().requestLatency = latency
+				}
+				expectedWatermark := uint64(claimCount + 1)
+				if !test.hasKey {
+					f.config.Key, expectedWatermark = nil, 0
+				}
+				if !test.isAssigned {
+					f.registry.assignedCount = claimCount + 1
+				}
+				f.startWatcher()
+				f.sealTrueClaims(claimCount)
+				f.sealFalseClaims(1)
+				f.requireOutcome(expectedWatermark, claimCount+1)
+			})
+		})
+	}
+}
+
+func TestMergedCountWaitsForASlowIndexThatFindsAnOmission(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.index.missingHeight, f.addIndex().requestLatency = 3, time.Second
+		f.startWatcher()
+		f.sealTrueClaims(100)
+		f.sealClaim(statusOpen, 3, 2)
+		f.sealTrueClaims(100)
+		f.requireOutcome(201, 101)
+	})
+}
+
+func TestMergedCountHoldsTheWatermarkAtItsFirstUncheckedClaim(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.addIndex().requestLatency = 3 * time.Second
+		f.index.headHeight.Store(3)
+		f.startWatcher()
+		f.sealTrueClaims(100)
+		f.sealClaim(statusOpen, 4, 2, 3, 4)
+		f.sealTrueClaims(100)
+		f.requireOutcome(100)
+		f.index.headHeight.Store(4)
+		f.requireOutcome(201)
+	})
+}
+
+func TestMergedCountsDoNotTimeOutInAnOverloadedIndex(t *testing.T) {
+	const claimCount, scopeLatency = 400, 200 * time.Millisecond
+	runWithFixture(t, func(f *fixture) {
+		f.index.scopeLatency = scopeLatency
+		f.startWatcher()
+		startTime := time.Now()
+		f.sealTrueClaims(claimCount)
+		time.Sleep(time.Until(startTime.Add(claimCount * scopeLatency / 2)))
+		require.InDelta(f, claimCount/2, readLocked(f.registry, &f.registry.watermark), 11) // A merged count has at most 10 claims.
+	})
+}
+
+func TestBatchThatTimesOutIsCountedInParts(t *testing.T) {
+	const claimCount = 100
+	runWithFixture(t, func(f *fixture) {
+		f.index.scopeLatency = 60 * time.Millisecond
+		f.sealTrueClaims(claimCount)
+		f.startWatcher()
+		f.requireOutcome(claimCount)
+	})
+}

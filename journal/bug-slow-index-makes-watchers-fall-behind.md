@@ -1,0 +1,18 @@
+# One slow index made a watcher fall behind without bound
+
+Found by an independent tester, a model. Reproductions: `slow-fallback-source-finalizes-false-claim` and `slow-second-index-ends-clean`.
+
+**Symptom.** A watcher had a healthy first source or index, and a second that answered after 3 s. With sweep threshold 0, a false claim became `FINAL` and a
+liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`.
+
+**Cause.** A watcher counted one message of the feed at a time, and each count waited for every index. Only a timeout, at 5 s, paused an index.
+
+**Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. The size is what the fastest index that can pass
+claims counts in 1 s, and doubles while the time does not grow. A batch that times out is repeated in halves. Before, it was repeated whole, and could time out for ever.
+
+**Rejected.** Skipping a slow index would lose the omissions that only it has. Concurrent counts would add load to an index that is slow from overload.
+Merging without a limit made an overloaded index time out.
+
+**Test.** `TestWatcherKeepsUpWithSlowIndexes` and `TestBatchThatTimesOutIsCountedInParts` fail without the fix. `TestMergedCount...` guard the merge itself.
+
+**Cost.** A merged count holds a watermark until all its claims are counted. Slow indexes still delay each claim, by about twice the sum of their latencies.
