@@ -17,3 +17,8 @@ A surplus in the first index, and one whose block no source supplies, still hold
 
 **Failed attempt.** The first fix took an index that did not answer the second count for one without a surplus, so a brief outage of the honest index ended
 a true dispute. The retest found that (`recount-drops-dispute-while-honest-index-is-down`). Every index must answer; see `TestDisputeOutlastsAnOutageOfTheIndexThatRaisedIt`.
+
+**A second index that stays down.** A later tester found that this rule let one wrong count, followed by an outage, hold the watermark for the claim's whole window
+(`dead-second-index-holds-watermark`). After 3 s the watermark now passes a claim that the first index passes, if no other index names a block. The refutation still
+runs until every index answers. The cost: with a first index that lacks an event, the watermark can pass a false claim while the second is down, as it already did if that
+one was down from the start. `TestSecondIndexThatNamesNoBlockHoldsTheWatermarkOnlyBriefly` fails without the fix.

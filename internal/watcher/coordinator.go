@@ -145,6 +145,9 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	if !c.hasTask(completed) { // The feed announced the refutation first.
 		return
 	}
+	if result.releasesWatermark {
+		completed.watermarkEntry.removeFromHeap()
+	}
 	if result.err != nil {
 		c.retryTask(completed, result.err)
 		return

@@ -44,6 +44,7 @@ type fakeIndex struct {
 	// inventedHeight, unless 0, is the height of an event that the chain does not have.
 	inventedHeight atomic.Uint64
 	isSilent       atomic.Bool
+	failsToList    atomic.Bool
 }
 
 func (f *fakeIndex) scanPositions(scope claim.Scope) []ledger.Position {
@@ -77,6 +78,9 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 func (f *fakeIndex) ListHeights(_ context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
 	if scope.ThroughHeight > f.headHeight.Load() {
 		return nil, apierror.New(apierror.RangeNotCovered, "past the head")
+	}
+	if f.failsToList.Load() {
+		return nil, apierror.New(apierror.Unavailable, "unavailable")
 	}
 	var heights []index.HeightCount
 	for _, position := range f.scanPositions(scope) {

@@ -16,6 +16,7 @@ var (
 	errUnprovenSurplus = errors.New("no source proves an event that the index counts")
 	errNoSurplus       = errors.New("no index lists a further event that the attested blocks have")
 	errPausedIndex     = errors.New("the index is paused after a timeout")
+	errUnlistedSurplus = errors.New("an index other than the first does not list its events")
 )
 
 // omissionFinder locates one claim's omissions in the watcher's indexes, and has the sources prove them.
@@ -71,15 +72,15 @@ func (f *omissionFinder) excludePosition(position ledger.Position) {
 }
 
 // proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus. The error is
-// errNoSurplus if the first index has none, and each other one has none or names a block without an omission.
+// errNoSurplus if the first index has none, and each other one has none or names a block without an omission. It is
+// errUnlistedSurplus if the only exceptions are other indexes that do not answer.
 func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.EventProof, error) {
 	failure := errNoSurplus
 	for position, candidate := range f.Indexes.indexes {
-		if candidate.isSkipped(f.isRequiredIndex(position)) {
-			failure = errPausedIndex
-			continue
+		height, found, err := uint64(0), false, errPausedIndex
+		if !candidate.isSkipped(f.isRequiredIndex(position)) {
+			height, found, err = f.findLatestSurplus(ctx, candidate, f.scope)
 		}
-		height, found, err := f.findLatestSurplus(ctx, candidate, f.scope)
 		if found {
 			var proofs []*bcrv1.EventProof
 			if proofs, err = f.proveBlock(ctx, height, index.ListLogIndexes(f.excluded, height)); err == nil {
@@ -92,8 +93,12 @@ func (f *omissionFinder) proveLatestOmissions(ctx context.Context) ([]*bcrv1.Eve
 				continue
 			}
 		}
-		if err != nil {
+		switch {
+		case err == nil:
+		case position == 0 || found:
 			failure = err
+		case errors.Is(failure, errNoSurplus):
+			failure = fmt.Errorf("%w: index %s: %w", errUnlistedSurplus, candidate.name, err)
 		}
 	}
 	return nil, failure

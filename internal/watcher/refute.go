@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
+
+// unlistedSurplusTimeout is how long a surplus holds the watermark if the first index passes the claim, and no other names a block.
+const unlistedSurplusTimeout = 3 * time.Second
 
 var errNoQuorum = errors.New("no replica with a quorum answers")
 
@@ -29,7 +33,8 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 		if checked.endsDispute() || checked.isComplete && errors.Is(err, errNoSurplus) {
 			return outcome{isComplete: true}
 		}
-		return outcome{err: err}
+		isOverdue := time.Since(refutation.creationTime) >= unlistedSurplusTimeout
+		return outcome{err: err, releasesWatermark: s.Key != nil && checked.isComplete && errors.Is(err, errUnlistedSurplus) && isOverdue}
 	}
 	_, err = s.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: hexfield.FormatAddress(s.Payee), Proof: proofs[0]})
 	if apierror.ReasonOf(err) == apierror.ClaimSettled {

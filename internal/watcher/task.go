@@ -94,6 +94,8 @@ type outcome struct {
 	isWon  bool
 	// isComplete ends a refutation whose claim has no surplus after all.
 	isComplete bool
+	// releasesWatermark lets the watermark pass the claim of a refutation that runs again, because the first index has passed it.
+	releasesWatermark bool
 	// unread is the part of a range of deferred claims that the task did not read.
 	unread sequenceRange
 }

@@ -248,6 +248,51 @@ func TestDisputeOutlastsAnOutageOfTheIndexThatRaisedIt(t *testing.T) {
 	}
 }
 
+func TestSecondIndexThatNamesNoBlockHoldsTheWatermarkOnlyBriefly(t *testing.T) {
+	for _, stopsCounting := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			f.index.missingHeight = 2
+			second := f.addIndex()
+			second.failsToList.Store(true)
+			f.sealClaim(statusOpen, 2)
+			f.startWatcher()
+			time.Sleep(2 * time.Second)
+			require.Zero(f, readLocked(f.registry, &f.registry.watermark))
+			if stopsCounting {
+				second.headHeight.Store(0)
+			}
+			f.requireOutcome(1)
+			second.headHeight.Store(headHeight)
+			second.failsToList.Store(false)
+			f.requireOutcome(1, 1)
+		})
+	}
+}
+
+func TestSurplusHoldsTheWatermarkIfAnyIndexNamesItsBlock(t *testing.T) {
+	for _, failingPosition := range []int{1, 2} {
+		runWithFixture(t, func(f *fixture) {
+			f.index.missingHeight = 2
+			indexes := []*fakeIndex{f.index, f.addIndex(), f.addIndex()}
+			indexes[failingPosition].failsToList.Store(true)
+			f.source.isWithholding.Store(true)
+			f.sealClaim(statusOpen, 2)
+			f.startWatcher()
+			f.requireOutcome(0)
+		})
+	}
+}
+
+func TestSurplusOfTheFirstIndexHoldsTheWatermarkWithoutABlock(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.index.failsToList.Store(true)
+		f.addIndex().failsToList.Store(true)
+		f.sealClaim(statusOpen, 2)
+		f.startWatcher()
+		f.requireOutcome(0)
+	})
+}
+
 func TestSurplusThatTheBlockDisprovesHoldsTheWatermarkOnlyInTheFirstIndex(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.addIndex().inventedHeight.Store(1)
