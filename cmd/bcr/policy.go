@@ -12,7 +12,6 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/policycheck"
-	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
@@ -92,7 +91,7 @@ func newPolicyCheckCommand() *cobra.Command {
 		Short: "Count each term's events on a source, and list other contracts that emit the policy's events",
 		Long: `Count each term's events on a source, and list other contracts that emit the policy's events.
 
-The exit code is 2 if there is such a contract, or if no term has an event.`,
+The exit code is 2 if there is such a contract, or if no term has a latest event with an address in its slot.`,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.checkPolicy,
 	}
@@ -108,7 +107,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 	if err := cmp.Or(sourceErr, clientErr); err != nil {
 		return err
 	}
-	state, source, err := client.CallSourcesWithTimeout(command.Context(), sources, 0, func(ctx context.Context, source client.Source) (*bcrv1.GetSourceResponse, error) {
+	state, _, err := client.CallSourcesWithTimeout(command.Context(), sources, 0, func(ctx context.Context, source client.Source) (*bcrv1.GetSourceResponse, error) {
 		state, err := source.GetSource(ctx, &bcrv1.GetSourceRequest{})
 		if state.GetHead() == nil {
 			return nil, cmp.Or(err, errors.New("the source has no attested checkpoint yet"))
@@ -123,7 +122,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 	if err := cmp.Or(identityErr, policyErr); err != nil {
 		return err
 	}
-	checker := policycheck.Checker{Source: sources, Index: remote.NewClient(httpClient, source.URL), Identity: identity, HeadHeight: state.GetHead().GetHeight()}
+	checker := policycheck.Checker{Source: sources, HTTPClient: httpClient, Identity: identity, HeadHeight: state.GetHead().GetHeight()}
 	report, err := checker.CheckFilter(command.Context(), loaded.Filter, f.scanBlockCount)
 	if err != nil {
 		return err
@@ -131,8 +130,9 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 	if err := printResult(command, report, display.FormatPolicyCheck(report)); err != nil {
 		return err
 	}
-	hasEvents := func(term *cliv1.PolicyCheck_Activity) bool { return term.GetEventCount() > 0 }
-	if len(report.GetUnlisted()) > 0 || !slices.ContainsFunc(report.GetTerms(), hasEvents) {
+	// A count includes the events that have no address in the term's slot, which match no wallet.
+	hasWallet := func(term *cliv1.PolicyCheck_Activity) bool { return term.GetLastWallet() != "" }
+	if len(report.GetUnlisted()) > 0 || !slices.ContainsFunc(report.GetTerms(), hasWallet) {
 		return exitError{2}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
@@ -28,10 +29,11 @@ const (
 	indexTimeout = time.Minute
 )
 
-// Checker reads one source.
+// Checker reads one chain from any of its sources.
 type Checker struct {
 	Source *client.SourceSet
-	Index  *remote.Client
+	// HTTPClient calls the index at the URL of each source.
+	HTTPClient connect.HTTPClient
 	// Identity and HeadHeight are what Source reports.
 	Identity   ledger.Source
 	HeadHeight uint64
@@ -79,15 +81,13 @@ func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *cliv1
 	scope := claim.Scope{SourceID: c.Identity.ID, FromHeight: c.Identity.FirstHeight, ThroughHeight: c.HeadHeight, Filter: filter}
 	indexCtx, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()
-	var results [1]index.CountResult
-	if c.Index.CountEvents(indexCtx, []claim.Scope{scope}, results[:]); results[0].Err != nil || results[0].Count == 0 {
-		return results[0].Err
-	}
-	heights, err := c.Index.ListHeights(indexCtx, scope, index.Limit{EventCount: 1, Latest: true})
-	if len(heights) == 0 {
+	counted, _, err := client.CallSources(indexCtx, c.Source, 0, func(ctx context.Context, source client.Source) (scopeCount, error) {
+		return countScope(ctx, remote.NewClient(c.HTTPClient, source.URL), scope)
+	})
+	if err != nil || counted.eventCount == 0 {
 		return err
 	}
-	activity.EventCount, activity.LastHeight = results[0].Count, heights[len(heights)-1].Height
+	activity.EventCount, activity.LastHeight = counted.eventCount, counted.lastHeight
 	return c.scanBlocks(ctx, activity.LastHeight, activity.LastHeight, func(block *ledger.Block) {
 		for i := range block.Events {
 			for _, match := range claim.AppendMatches(nil, &block.Events[i]) {
@@ -97,6 +97,20 @@ func (c Checker) countTerm(ctx context.Context, term claim.Term, activity *cliv1
 			}
 		}
 	})
+}
+
+type scopeCount struct{ eventCount, lastHeight uint64 }
+
+func countScope(ctx context.Context, source index.Index, scope claim.Scope) (scopeCount, error) {
+	eventCount, err := index.CountScope(ctx, source, scope)
+	if err != nil || eventCount == 0 {
+		return scopeCount{}, err
+	}
+	heights, err := source.ListHeights(ctx, scope, index.Limit{EventCount: 1, Latest: true})
+	if len(heights) == 0 {
+		return scopeCount{}, err
+	}
+	return scopeCount{eventCount, heights[len(heights)-1].Height}, nil
 }
 
 func (c Checker) scanBlocks(ctx context.Context, fromHeight, throughHeight uint64, visit func(*ledger.Block)) error {

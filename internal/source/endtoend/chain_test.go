@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -63,4 +64,18 @@ func TestPolicyCheckReportsAnUnlistedEmitter(t *testing.T) {
 	_, unlisted, _ := strings.Cut(string(output), "Unlisted emitters")
 	require.Contains(t, unlisted, tether)
 	require.NotContains(t, unlisted, wrappedEther)
+}
+
+func TestPolicyCheckReportsASlotWithoutAnAddress(t *testing.T) {
+	t.Parallel()
+	const wrappedEther = "0xc02aaa39b223fe8d0a0e5c4f27ead9083c756cc2"
+	cluster, path := startImportedCluster(t, "mainnet-13004256"), filepath.Join(t.TempDir(), "policy.yaml")
+	topic0 := crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)")) // With the signature, the policy itself is refused.
+	checkSlot := func(slot string) error {
+		content := fmt.Sprintf(`clauses: [{contracts: %s, events: "%s", slots: %s}]`, wrappedEther, topic0.Hex(), slot)
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return cluster.newCommand("policy", "check", path, "--scan-blocks", "0").Run()
+	}
+	require.NoError(t, checkSlot("topic2"))
+	require.EqualError(t, checkSlot("topic3"), "exit status 2")
 }
