@@ -73,8 +73,9 @@ func Download(ctx context.Context, directory string, peer Peer, onProgress func(
 		return Coverage{}, err
 	}
 	defer lock.Close()
+	isVerified := map[string]bool{}
 	for attempt := 1; ; attempt++ {
-		current := download{directory: directory, peer: peer, onProgress: onProgress}
+		current := download{directory: directory, peer: peer, onProgress: onProgress, isVerified: isVerified}
 		if current.coverage, err = peer.GetCoverage(ctx); err == nil {
 			err = current.copySegments(ctx)
 		}
@@ -91,6 +92,9 @@ type download struct {
 	coverage   Coverage
 	onProgress progressFunc
 	progress   Progress
+	// isVerified has the names of the local segments whose checksums any attempt has verified. Verifying them again could
+	// outlast the peer's tail segment in every attempt.
+	isVerified map[string]bool
 }
 
 func (d *download) copySegments(ctx context.Context) error {
@@ -116,6 +120,7 @@ func (d *download) copySegments(ctx context.Context) error {
 		if err := d.copySegment(ctx, info); err != nil {
 			return err
 		}
+		d.isVerified[info.Name] = true
 	}
 	if err := removeFiles(d.directory, obsolete); err != nil {
 		return err
@@ -147,7 +152,7 @@ func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string,
 	localNames := slices.Concat(current, superseded)
 	missing = slices.Clone(d.coverage.Segments)
 	for _, name := range localNames {
-		checkErr := d.checkSegment(segment.Open(d.directory, name))
+		checkErr := d.checkLocalSegment(name)
 		if reason := apierror.ReasonOf(checkErr); reason == apierror.WrongSource || reason == apierror.FailedPrecondition {
 			return nil, nil, fmt.Errorf("%s holds another index: %w", d.directory, checkErr)
 		}
@@ -161,6 +166,17 @@ func (d *download) compareDirectory() (missing []SegmentInfo, obsolete []string,
 		return d.coverage.Segments, nil, err
 	}
 	return missing, obsolete, nil
+}
+
+// checkLocalSegment is checkSegment for a file of the directory, whose checksums it verifies only once.
+func (d *download) checkLocalSegment(name string) error {
+	opened, err := segment.Open(d.directory, name)
+	if err == nil && d.isVerified[name] {
+		return cmp.Or(opened.CheckIdentity(d.coverage.SourceID, d.coverage.Shard), opened.Close())
+	}
+	err = d.checkSegment(opened, err)
+	d.isVerified[name] = err == nil
+	return err
 }
 
 // hasDigest reports whether the local segment of the name of info has its digest.

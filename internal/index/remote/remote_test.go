@@ -210,6 +210,39 @@ func TestDownloadKeepsItsSegmentsWhenTheTailIsReplaced(t *testing.T) {
 	requireCopy(t, chain, directory)
 }
 
+func TestDownloadVerifiesEachSegmentOnceForAllItsAttempts(t *testing.T) {
+	chain, directory := newChain(), t.TempDir()
+	for range 5000 {
+		chain.AddBlock()
+	}
+	writer := buildIndex(t, chain, t.TempDir(), index.Shard{})
+	require.NoError(t, writer.Append(chain.AddBlock()))
+	_, client := serveIndex(t, writer)
+	coverage, err := index.Download(t.Context(), directory, client, nil)
+	require.NoError(t, err)
+	require.NoError(t, writer.Append(chain.AddBlock()))
+
+	// Damage after the first attempt's verification shows whether the second attempt reads the segment again.
+	var copyCount int
+	peer := interceptedPeer{client, func(io.Writer) {
+		if copyCount++; copyCount == 1 {
+			require.NoError(t, writer.Append(chain.AddBlock()))
+			path := filepath.Join(directory, coverage.Segments[0].Name)
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			data[len(data)/2] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+		}
+	}}
+	_, err = index.Download(t.Context(), directory, peer, nil)
+	require.NoError(t, err)
+	require.Equal(t, 2, copyCount, "the replaced tail and the new tail")
+	_, err = index.Download(t.Context(), directory, peer, nil)
+	require.NoError(t, err)
+	require.Equal(t, 3, copyCount, "the next download replaces the damaged segment")
+	requireCopy(t, chain, directory)
+}
+
 func TestDownloadCopiesOnlyMissingOrCorruptSegments(t *testing.T) {
 	chain, directory := newChain(), t.TempDir()
 	_, client := serveIndex(t, buildIndex(t, chain, t.TempDir(), index.Shard{}))
