@@ -20,6 +20,9 @@ func newRotateCommand() *cobra.Command {
 	connection.bindFlags(command)
 	addStep := func(name, summary string, rotate func(provision.Layout) ([]string, error), nextStep string) *cobra.Command {
 		step := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+			if err := layout.CheckNoRestoredData(); err != nil {
+				return err
+			}
 			// New certificates change no genesis file, and a registry whose certificates have expired cannot answer.
 			if err := connection.importRevocations(command, layout, name != "certificates"); err != nil {
 				return err

@@ -72,6 +72,21 @@ func TestRotationGivesEveryHostTheNewFiles(t *testing.T) {
 	}
 }
 
+func TestRotationRefusesWhileAReplicaDirectoryHoldsRestoredData(t *testing.T) {
+	t.Parallel()
+	layout := initializeHostLayout(t)
+	dataDirectory := provision.GetDataDirectory(layout.ReplicaDirectory(2))
+	require.NoError(t, os.MkdirAll(filepath.Join(dataDirectory, provision.StateDirectory), 0o700))
+	require.NoError(t, runOfflineStep(t, layout, "init hosts"))
+	expected := readLayoutFiles(t, layout)
+	for _, step := range rotationSteps {
+		require.ErrorContains(t, runOfflineStep(t, layout, "rotate "+step), dataDirectory+" holds restored data")
+		require.True(t, maps.Equal(expected, readLayoutFiles(t, layout)), "step %s changed a file", step)
+	}
+	require.NoError(t, os.Mkdir(filepath.Join(dataDirectory, provision.LogDirectory), 0o700)) // The replica runs in this directory.
+	require.NoError(t, runOfflineStep(t, layout, "rotate token"))
+}
+
 // cancelingWriter cancels a command once it reports that it waits for the lock.
 type cancelingWriter context.CancelFunc
 

@@ -173,3 +173,15 @@ func RecordRestore(layout Layout, document *genesis.Genesis, restoredEpoch uint6
 	}
 	return filesystem.ReplaceFiles(append(files, genesisFiles...)...)
 }
+
+// CheckNoRestoredData fails while a replica's directory holds the output of a restore, on which no replica has started there and
+// created a log. A copy of that directory would overwrite the newer data on the replica's host.
+func (l Layout) CheckNoRestoredData() error {
+	for _, dataDirectory := range l.listPaths(GetDataDirectory("replica-*")) {
+		if filesystem.MayExist(filepath.Join(dataDirectory, StateDirectory)) && !filesystem.MayExist(filepath.Join(dataDirectory, LogDirectory)) {
+			return fmt.Errorf("%s holds restored data, and a copy of it would overwrite the replica's newer data: "+
+				"move each replica's data directory out of %s first", dataDirectory, l)
+		}
+	}
+	return nil
+}
