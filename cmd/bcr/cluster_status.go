@@ -105,7 +105,8 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 		}
 		report.ReplicaId, status.Replicas[i] = member.GetId(), report
 	}
-	markRestartable(status.GetReplicas(), len(newest.GetStatus().GetVoters()))
+	voterCount := len(newest.GetStatus().GetVoters())
+	markRestartable(status.GetReplicas(), voterCount, fetchBrokenLinks(ctx, status.GetReplicas()[:voterCount], newReplicaClient))
 	for _, report := range configured {
 		isListed := slices.ContainsFunc(status.GetReplicas(), func(listed *cliv1.ReplicaReport) bool {
 			return listed.GetStatus().GetReplicaId() == report.GetStatus().GetReplicaId()
@@ -132,20 +133,6 @@ func getStateRank(report *cliv1.ReplicaReport) int {
 		return 1
 	default:
 		return 0
-	}
-}
-
-// markRestartable takes the reports of all members, of which the first voterCount are the voters. The majority that
-// keeps committing is also enough for the recovery of the restarted replica. It must have disk space for new claims.
-func markRestartable(reports []*cliv1.ReplicaReport, voterCount int) {
-	for _, restarted := range reports {
-		readyCount := 0
-		for _, voter := range reports[:voterCount] {
-			if voter != restarted && voter.GetStatus().GetReady() && !voter.GetStatus().GetDiskNearlyFull() {
-				readyCount++
-			}
-		}
-		restarted.Restartable = readyCount > voterCount/2
 	}
 }
 

@@ -199,6 +199,9 @@ func (m *Monitor) describeRefusal() string {
 	return ""
 }
 
+// NoAnswer is the problem of a voter that this replica cannot reach.
+const NoAnswer = "no answer"
+
 func (m *Monitor) callVoters(ctx context.Context) (voters []*bcrv1.LinkMember) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -216,7 +219,7 @@ func (m *Monitor) callVoters(ctx context.Context) (voters []*bcrv1.LinkMember) {
 		group.Go(func() {
 			refusal, err := m.config.Transport.Call(ctx, member.ID, lanes.Raft, readinessMethod, nil)
 			if voter.Problem = sanitizeText(string(refusal)); err != nil {
-				voter.Problem = "no answer"
+				voter.Problem = NoAnswer
 			}
 		})
 	}

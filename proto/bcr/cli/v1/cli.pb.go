@@ -801,7 +801,7 @@ type ReplicaReport struct {
 	Error     string                       `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// 0 if no replica reported the membership.
 	ReplicaId uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// A majority of the voters is ready without this replica, so restarting it alone does not stop writes.
+	// A majority of the voters is ready and connected without this replica, so restarting it alone does not stop writes.
 	Restartable   bool `protobuf:"varint,5,opt,name=restartable,proto3" json:"restartable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
