@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -15,6 +16,8 @@ import (
 const (
 	// bookWorkerCount is the most wallets that ClaimBook has in progress.
 	bookWorkerCount = 2048
+	// minBookSlotCount wallets need about 1 s for a call at the slowest upload rate.
+	minBookSlotCount = 32
 	// maxBookSourceCalls is below the number of calls that a source admits from one host.
 	maxBookSourceCalls = 96
 )
@@ -29,7 +32,8 @@ func (a *Account) ClaimBook(
 ) error {
 	source = &SourceSet{sources: AsSourceSet(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
-	window := newBookWindow(a.client.config.AttemptTimeout / 4) // The window can double before a slow call ends.
+	window := parallel.NewWindow(minBookSlotCount, bookWorkerCount)
+	maxGapsDuration := a.client.config.AttemptTimeout / 4 // The window can double before a slow call ends.
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)
 	for workerIndex := range min(bookWorkerCount, len(wallets)) {
@@ -38,10 +42,10 @@ func (a *Account) ClaimBook(
 			ctx = WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs))
 		}
 		group.Go(func() error {
-			for history.gapsDuration = new(time.Duration); window.acquireSlot(untilFailure); {
+			for history.gapsDuration = new(time.Duration); window.AcquireSlot(untilFailure); {
 				index := int(startedCount.Add(1)) - 1
 				if index >= len(wallets) {
-					window.releaseSlot(0)
+					window.ReleaseSlot(false)
 					return nil
 				}
 				history.Wallet = wallets[index]
@@ -49,7 +53,7 @@ func (a *Account) ClaimBook(
 				if err := report(history.Wallet, seals, err); err != nil {
 					return err
 				}
-				window.releaseSlot(*history.gapsDuration)
+				window.ReleaseSlot(*history.gapsDuration > maxGapsDuration)
 			}
 			return ctx.Err()
 		})

@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -22,6 +26,9 @@ import (
 const (
 	batchSize          = 2000
 	maxBatchesInFlight = 16
+	// maxBatchDelay is how much longer than the fastest batch another may take without reducing the batches in flight. It is a quarter of
+	// the client's attempt timeout, since their number can double before a slow one ends.
+	maxBatchDelay = 750 * time.Millisecond
 
 	// Invalid is the kind of a row without a valid wallet.
 	Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
@@ -67,18 +74,21 @@ type Underwriter struct {
 func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
-	summary := make(Summary)
+	summary, window, timer := make(Summary), parallel.NewWindow(1, maxBatchesInFlight), batchTimer{minDuration: math.MaxInt64}
 	// A batch owns output and summary from when its predecessor is written until it is written itself.
 	lastWritten := make(chan struct{})
 	close(lastWritten)
 	for batchIndex, batch := range u.splitBatches(entries) {
 		previousWritten, written := lastWritten, make(chan struct{})
 		lastWritten = written
+		window.AcquireSlot(ctx) // fetchResults reports the end of ctx.
 		group.Go(func() error {
+			startTime := time.Now()
 			results, err := u.fetchResults(ctx, batchIndex, batch)
 			if err != nil {
 				return err
 			}
+			window.ReleaseSlot(timer.isDelayed(time.Since(startTime)))
 			var encoded bytes.Buffer
 			if err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0); err != nil {
 				return err
@@ -100,6 +110,19 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 		})
 	}
 	return summary, group.Wait()
+}
+
+// batchTimer tells the delay that concurrent batches cause each other from the latency of one.
+type batchTimer struct {
+	mutex       sync.Mutex
+	minDuration time.Duration
+}
+
+func (t *batchTimer) isDelayed(duration time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.minDuration = min(t.minDuration, duration)
+	return duration-t.minDuration > maxBatchDelay
 }
 
 func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {

@@ -1,4 +1,4 @@
-// Package parallel runs the iterations of a loop on all cores.
+// Package parallel runs calls concurrently, such as the iterations of a loop on all cores.
 package parallel
 
 import (
