@@ -6,7 +6,8 @@
 - **Cause:** the [poll for retired authorities](bug-old-disk-image-trusts-retired-authority.md) ordered them by `NotBefore`. That could follow only the predecessors that were valid on the operator's clock.
 - **Failed attempt:** a `NotBefore` after that of every predecessor. One wrong clock then made all later authorities invalid, which was worse.
 - **Rejected:** refusing `add-authority` if no authority is valid on that clock. A clock that is behind looks like an authority from a clock that was ahead, which could then not be replaced.
-- **Fix:** replicas order the authorities by `NotAfter`, and a new one expires at least a second after every predecessor. A later expiry makes no certificate invalid.
-  The releases set it ten years after the creation, so their authorities keep their order.
-- **Tests:** `TestOrderOfAuthoritiesDoesNotDependOnTheClockAtTheirCreation` and `TestAddedAuthorityIsValidAndExpiresAfterEachPredecessor`.
+- **Fix:** replicas order the authorities by `NotAfter`, and a new one expires at least two days after every predecessor. A later expiry makes no certificate invalid.
+  Two authorities that expire within two days are of an earlier release, and are ordered by `NotBefore`.
+- **Failed attempt:** ordering by `NotAfter` alone. The releases added ten years in local time, which can reverse two authorities of one hour (`release-authorities-reversed-by-expiry`).
+- **Tests:** `TestOrderOfAuthoritiesDoesNotDependOnTheClockAtTheirCreation`, `TestAuthoritiesOfAnEarlierReleaseKeepTheOrderOfTheirCreation` and `TestAddedAuthorityIsValidAndExpiresAfterEachPredecessor`.
 - **Cost:** after a clock that was ahead, later authorities are valid for more than ten years. The certificates that they issue are not.

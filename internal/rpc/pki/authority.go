@@ -37,12 +37,23 @@ type Authority struct {
 	issuer tls.Certificate
 }
 
+// minExpiryGap exceeds the error of an expiry that was computed in local time, or from February 29.
+const minExpiryGap = 48 * time.Hour
+
+// CompareAge is negative if left is the newer authority. Only an earlier release wrote expiries within minExpiryGap of each other.
+func CompareAge(left, right *x509.Certificate) int {
+	if right.NotAfter.Sub(left.NotAfter).Abs() < minExpiryGap {
+		return right.NotBefore.Compare(left.NotBefore)
+	}
+	return right.NotAfter.Compare(left.NotAfter)
+}
+
 // NewAuthority generates a self-signed authority. It expires after each predecessor, whatever the clock says, because replicas
 // order the authorities by that time. Unlike a later NotBefore, a later NotAfter cannot make it invalid.
 func NewAuthority(predecessors ...*x509.Certificate) (*Authority, error) {
 	var notAfter time.Time
 	for _, predecessor := range predecessors {
-		if next := predecessor.NotAfter.Add(time.Second); next.After(notAfter) {
+		if next := predecessor.NotAfter.Add(minExpiryGap); next.After(notAfter) {
 			notAfter = next
 		}
 	}

@@ -2,10 +2,12 @@ package pki_test
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,4 +99,15 @@ func TestNewPeerIdentityRejectsServerCertificate(t *testing.T) {
 	require.NoError(t, err)
 	_, err = pki.NewPeerIdentity(authority.KeyPair().CertificatePEM, pair)
 	require.ErrorContains(t, err, "not a peer certificate")
+}
+
+func TestAuthoritiesOfAnEarlierReleaseKeepTheOrderOfTheirCreation(t *testing.T) {
+	newCertificate := func(creationTime time.Time) *x509.Certificate {
+		return &x509.Certificate{NotBefore: creationTime.Add(-time.Hour), NotAfter: creationTime.AddDate(10, 0, 0)}
+	}
+	older := newCertificate(time.Date(2024, time.February, 29, 23, 0, 0, 0, time.UTC))
+	newer := newCertificate(time.Date(2024, time.March, 1, 1, 0, 0, 0, time.UTC))
+	require.True(t, newer.NotAfter.Before(older.NotAfter))
+	require.Negative(t, pki.CompareAge(newer, older))
+	require.Positive(t, pki.CompareAge(older, newer))
 }

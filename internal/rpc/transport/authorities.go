@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -25,9 +24,8 @@ type authority struct {
 }
 
 func newAuthorities(identity *pki.PeerIdentity) (authorities []*authority) {
-	compareAge := func(left, right *x509.Certificate) int { return right.NotAfter.Compare(left.NotAfter) }
 	// The operator may have reordered the file. Only an earlier release wrote equal dates, with the newer authority first.
-	for _, certificate := range slices.SortedStableFunc(slices.Values(identity.ListAuthorities()), compareAge) {
+	for _, certificate := range slices.SortedStableFunc(slices.Values(identity.ListAuthorities()), pki.CompareAge) {
 		authorities = append(authorities, &authority{hash: sha256.Sum256(certificate.Raw)})
 	}
 	return authorities
