@@ -7,4 +7,6 @@
 - **Fix:** a replica reads up to the last claim that it has applied when the request arrives, which includes that commit index. It still copies every later body that it lacks.
 - **Test:** `TestVerificationEndsAtTheClaimsThatPrecededIt`.
 - **Cost:** a body that is sealed during the verification may not be read back. Each seal writes and syncs a new record, so that body has had about as little time to be damaged as the first one that was read.
+- **Open:** a body that is damaged on every remaining replica after its read, or after such a seal, is lost with the removed replica (`remove-skips-body-sealed-during-verification`).
+  The earlier code had that race for each body that it had read. No order of reads removes it, since damage can follow the last one. See `TestKnownIssueDamageDuringAVerificationIsMissed`.
 - **Failed attempts:** none.

@@ -2,6 +2,7 @@ package bodysync
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,4 +44,16 @@ func TestWaitVerifiedReplacesDamagedBodiesOnceForEachStartIndex(t *testing.T) {
 			require.Equal(t, step.isRepairExpected, cluster.hasEveryBody(voter), "replica %d, start index %d", voter, step.startIndex)
 		}
 	}
+}
+
+func TestKnownIssueDamageDuringAVerificationIsMissed(t *testing.T) {
+	cluster, remaining := newCluster(t), allVoters[:2]
+	cluster.sealClaim(allVoters...)
+	require.NoError(t, cluster.replicas[1].WaitComplete(t.Context(), allVoters, len(allVoters), 1))
+	for _, voter := range remaining {
+		require.NoError(t, cluster.replicas[voter].verifyBodies(t.Context(), 1))
+		cluster.replicas[voter].corruptSegments(t)
+	}
+	require.NoError(t, cluster.replicas[1].WaitVerified(t.Context(), remaining, len(remaining), 1, 1))
+	require.False(t, slices.ContainsFunc(remaining, cluster.hasEveryBody))
 }
