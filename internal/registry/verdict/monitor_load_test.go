@@ -126,9 +126,18 @@ func TestFreezeDoesNotWaitForSearches(t *testing.T) {
 func TestRefusedSearchIsRepeatedAndOtherErrorsEndTheUpdate(t *testing.T) {
 	book := newCleanBook(t)
 	book.startBacklog()
+	// updateWithError returns the result of the first update that yields. A stall of the process can end an update before that.
 	updateWithError := func(reason apierror.Reason) (*bcrv1.StreamVerdictsResponse, error) {
-		ctx := verdict.WithYield(t.Context(), func() error { return apierror.New(reason, "yield failed") })
-		return book.monitor.Update(ctx, book.state.View(), &book.policy, book.now)
+		hasYielded := false
+		ctx := verdict.WithYield(t.Context(), func() error { hasYielded = true; return apierror.New(reason, "yield failed") })
+		for {
+			response, err := book.monitor.Update(ctx, book.state.View(), &book.policy, book.now)
+			if hasYielded || err != nil {
+				return response, err
+			}
+			require.Positive(t, response.GetPendingCount(), "no search yielded")
+			book.applyChanges(t, response)
+		}
 	}
 	response, err := updateWithError(apierror.Overloaded)
 	require.NoError(t, err)
