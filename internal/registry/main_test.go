@@ -2,6 +2,7 @@ package registry_test
 
 import (
 	"context"
+	"flag"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -36,7 +37,10 @@ var (
 	firstEvent, secondEvent = ledger.Position{Height: 10}, ledger.Position{Height: 11}
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1") // A default, which the command line overrides.
+	goleak.VerifyTestMain(m)
+}
 
 // newRegistry returns a registry with checkpoints at heights 9, 11 and 20.
 func newRegistry(t registrytest.TB, edits ...func(*registry.Config)) *registrytest.Registry {

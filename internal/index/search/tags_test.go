@@ -2,6 +2,7 @@ package search
 
 import (
 	"encoding/binary"
+	"flag"
 	"math/rand/v2"
 	"testing"
 
@@ -10,6 +11,11 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
+
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1") // A default, which the command line overrides.
+	m.Run()
+}
 
 // newRandomSearcher returns a searcher of a segment whose data is two pages of random bytes.
 func newRandomSearcher(t *testing.T) *Searcher {
