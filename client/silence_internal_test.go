@@ -19,6 +19,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -50,6 +51,7 @@ func (s silenceTimes) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestTwoReplicasThatBecomeSilentInTurnDelayACallByUnderOneSecond(t *testing.T) {
+	defer racedetector.LimitProcessors()()
 	for offset := time.Duration(0); offset <= 500*time.Millisecond; offset += 20 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			created, err := New(Config{
@@ -116,6 +118,7 @@ func measureElectionDelay(t *testing.T, firstIndex int, electionDelay time.Durat
 }
 
 func TestCallAfterNoQuorumWaitsForSilentReplicasOnlyOnce(t *testing.T) {
+	defer racedetector.LimitProcessors()()
 	const probedDelay = 750*time.Millisecond + probeDelay + probeTimeout
 	for firstIndex := range 5 {
 		for electionDelay := 800 * time.Millisecond; electionDelay <= 2*time.Second; electionDelay += 100 * time.Millisecond {
@@ -128,6 +131,7 @@ func TestCallAfterNoQuorumWaitsForSilentReplicasOnlyOnce(t *testing.T) {
 // Expected to fail: a call is answered within 1 s if three hosts of seven fail. Each one fails after it has answered the
 // probes that found the previous one silent.
 func TestKnownIssueThreeHostsThatFailInTurnDelayACall(t *testing.T) {
+	defer racedetector.LimitProcessors()()
 	synctest.Test(t, func(t *testing.T) {
 		var urls []string
 		for port := 1; port <= 7; port++ {
@@ -162,6 +166,7 @@ func (d distantMajority) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 func TestCallReachesADistantMajorityPastANearReplicaWithoutQuorum(t *testing.T) {
+	defer racedetector.LimitProcessors()()
 	for _, roundTripTime := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var urls []string
