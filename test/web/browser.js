@@ -35,11 +35,19 @@ export async function saveScreenshot(page, name, options) {
   if (directory) await page.screenshot({ path: join(directory, `${name.replace(/\W+/g, "-")}.png`), ...options });
 }
 
+/** Waits until element is visible, and returns its bounding box. A page can replace the element between those two steps. */
+async function waitForBoundingBox(element) {
+  for (const deadline = performance.now() + 30_000; performance.now() < deadline;) {
+    await element.waitFor();
+    const box = await element.boundingBox();
+    if (box) return box;
+  }
+  assert.fail(`${element} has no bounding box`);
+}
+
 /** Waits for text, and asserts that all of it is on the screen without scrolling. */
 export async function waitForTextInView(page, text) {
-  const element = page.getByText(text).first();
-  await element.waitFor();
-  const { x, y, width, height } = await element.boundingBox();
+  const { x, y, width, height } = await waitForBoundingBox(page.getByText(text).first());
   const isInView = x >= 0 && y >= 0 && x + width <= phoneViewport.width && y + height <= phoneViewport.height + 1;
   assert.ok(isInView, `${text} is at ${x},${y} with size ${width}x${height}, outside the viewport`);
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), phoneViewport.width);
