@@ -63,8 +63,14 @@ export async function openBorrowerPage(testContext, cluster, browser, { config, 
   return { page, wallet, listClaims: () => cluster.runCommand("claim", "list", "--account", address).claims };
 }
 
-export function clickButton(page, name) {
-  return page.getByRole("button", { name }).click();
+/**
+ * Waits until the button is enabled and can receive a click, and activates it with the keyboard. The verdict's arrival moves the
+ * form, and a mouse click is lost if that happens between mousedown and mouseup.
+ */
+export async function clickButton(page, name) {
+  const button = page.getByRole("button", { name });
+  await button.click({ trial: true });
+  await button.press("Enter");
 }
 
 /** Connects the wallet, fills in the form by field name, and submits it for review. */
