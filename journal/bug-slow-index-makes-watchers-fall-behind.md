@@ -1,9 +1,9 @@
 # One slow index made a watcher fall behind without bound
 
-Found by an independent tester, a model. Reproductions: `slow-fallback-source-finalizes-false-claim` and `slow-second-index-ends-clean`.
+Found by an independent tester, a model. Reproductions: `slow-fallback-source-finalizes-false-claim`, `distant-source-finalizes-false-claim` and `slow-second-index-ends-clean`.
 
 **Symptom.** A watcher had a healthy first source or index, and a second that answered after 3 s. With sweep threshold 0, a false claim became `FINAL` and a
-liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`.
+liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`. A sole source 150 ms away did the same at 10 claims a second.
 
 **Cause.** A watcher counted one message of the feed at a time, and each count waited for every index. Only a timeout, at 5 s, paused an index.
 

@@ -56,8 +56,19 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 	if err == nil && !disputed.isCounted && disputed.needsEvidence() {
 		err = errors.New("the first index has not counted the claim")
 	}
+	if err != nil && finder.isCheckpointRevoked(ctx, disputed) { // The claim is no coverage, and no source may have its chain.
+		return outcome{}
+	}
 	evidence.claims[0].isCounted = false // A retry counts again.
 	return outcome{err: err}
+}
+
+// isCheckpointRevoked reports whether a replica confirms that an unfreeze has revoked the checkpoint of sealed.
+func (f *omissionFinder) isCheckpointRevoked(ctx context.Context, sealed sealedClaim) bool {
+	response, err := f.Registry.GetCheckpoint(ctx, &bcrv1.GetCheckpointRequest{
+		Consistency: sealed.getConsistency(), AttestorEpoch: f.checkpoint.AttestorEpoch, Height: f.checkpoint.Height,
+	})
+	return err == nil && response.GetRevoked()
 }
 
 // submitLatestOmissions stores at least the latest omissionCount omissions. Each omission of an all-wallet claim is

@@ -3,6 +3,7 @@ package watcher_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,5 +57,31 @@ func TestEvidenceDoesNotRestOnTheSecondIndex(t *testing.T) {
 		f.index.headHeight.Store(headHeight)
 		f.requireOutcome(1, 1)
 		require.Contains(f, readLocked(f.registry, &f.registry.evidenceHeights), uint64(2))
+	})
+}
+
+func TestEvidenceThatNoSourceProvesIsGivenUpOnlyUnderARevokedCheckpoint(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			f.source.isWithholding.Store(true)
+			f.sealClaim(statusFinal, 2)
+			f.startWatcher()
+			f.requireOutcome(1)
+			f.registry.isCheckpointRevoked.Store(isRevoked)
+			time.Sleep(time.Minute)
+			requestCount := f.source.requestCount.Load()
+			time.Sleep(time.Minute)
+			require.Equal(f, isRevoked, f.source.requestCount.Load() == requestCount)
+		})
+	}
+}
+
+func TestProvableEvidenceIsSubmittedUnderARevokedCheckpoint(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.registry.isCheckpointRevoked.Store(true)
+		f.sealClaim(statusFinal, 2)
+		f.startWatcher()
+		f.requireOutcome(1)
+		require.Equal(f, []uint64{2}, readLocked(f.registry, &f.registry.evidenceHeights))
 	})
 }

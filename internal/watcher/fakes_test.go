@@ -163,6 +163,7 @@ type fakeRegistry struct {
 	commitLatency, evidenceLatency time.Duration
 	linearizableReadLatency        time.Duration
 	lacksQuorum                    atomic.Bool
+	isCheckpointRevoked            atomic.Bool
 	refutationCount                atomic.Int64
 
 	mutex                             sync.Mutex
@@ -261,6 +262,13 @@ func (f *fakeRegistry) GetClaim(_ context.Context, request *bcrv1.GetClaimReques
 		Claim:     &bcrv1.SealedClaim{ClaimId: strconv.FormatUint(request.GetSequence(), 10), Status: sealed.status, Checkpoint: f.checkpoint.ToProto()},
 		Positions: sealed.positions,
 	}, nil
+}
+
+func (f *fakeRegistry) GetCheckpoint(_ context.Context, request *bcrv1.GetCheckpointRequest) (*bcrv1.GetCheckpointResponse, error) {
+	if checkpoint := readLocked(f, &f.checkpoint); request.GetAttestorEpoch() != checkpoint.AttestorEpoch || request.GetHeight() != checkpoint.Height {
+		return nil, apierror.New(apierror.NotFound, "no such checkpoint")
+	}
+	return &bcrv1.GetCheckpointResponse{Revoked: f.isCheckpointRevoked.Load()}, nil
 }
 
 func (f *fakeRegistry) Refute(_ context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {

@@ -42,6 +42,11 @@ type sealedClaim struct {
 
 func (c *sealedClaim) isSettled() bool { return c.status != statusOpen && c.status != statusUnknown }
 
+// getConsistency admits any replica that has applied the claim's seal.
+func (c *sealedClaim) getConsistency() *bcrv1.Consistency {
+	return &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: c.CommitIndex}}
+}
+
 // getScope returns a scope that points into c.
 func (c *sealedClaim) getScope(sourceID common.Hash) claim.Scope {
 	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: c.filter}

@@ -36,7 +36,7 @@ type omissionFinder struct {
 // readClaim reads a claim from any replica that has applied its seal. A status of open may be stale.
 func (w *Watcher) readClaim(ctx context.Context, sealed sealedClaim) (*bcrv1.GetClaimResponse, error) {
 	return w.Registry.GetClaim(ctx, &bcrv1.GetClaimRequest{
-		Consistency:      &bcrv1.Consistency{Level: &bcrv1.Consistency_MinCommitIndex{MinCommitIndex: sealed.CommitIndex}},
+		Consistency:      sealed.getConsistency(),
 		Sequence:         sealed.Sequence,
 		IncludePositions: true,
 	})

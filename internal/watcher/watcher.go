@@ -32,6 +32,7 @@ type Registry interface {
 	FollowSweep(context.Context, *bcrv1.StreamSweepRequest, func(*bcrv1.StreamSweepResponse) error) error
 	GetRegistry(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error)
 	GetClaim(context.Context, *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error)
+	GetCheckpoint(context.Context, *bcrv1.GetCheckpointRequest) (*bcrv1.GetCheckpointResponse, error)
 	Refute(context.Context, *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error)
 	SubmitEvidence(context.Context, *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error)
 	ReportSweep(context.Context, *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error)
