@@ -119,6 +119,28 @@ func TestClaimOverAnotherContractIsNoCoverage(t *testing.T) {
 	require.Equal(t, state.NewFilter(other).ToProto(), actual.GetGaps()[0].GetTerms())
 }
 
+func TestVerdictNamesTheLatestValidEventOfPartlyRevokedClaims(t *testing.T) {
+	for name, ranges := range map[string][][2]uint64{
+		"after an indexed event": {{0, 0}, {0, 3}},
+		"before an indexed one":  {{0, 3}, {2, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := registrytest.New(t)
+			for range 4 {
+				state.AddBlocks(1, liquidation)
+			}
+			for i, heights := range ranges {
+				statement := state.NewClaim(heights[0], heights[1])
+				statement.Bond += uint64(i)
+				state.Seal(statement)
+			}
+			state.Freeze()
+			state.Unfreeze(2)
+			require.EqualValues(t, 2, getVerdict(t, state, verdict.Policy{TargetHeight: 2}).GetEvent().GetPosition().GetHeight())
+		})
+	}
+}
+
 func TestRevokedLatestEventUncoversAnEarlierOne(t *testing.T) {
 	state := registrytest.New(t)
 	for height := range uint64(2) {

@@ -1,0 +1,13 @@
+# After an unfreeze, a verdict named an older event than the latest valid one
+
+Found by an independent tester, a model. Reproduction: `unfreeze-uncovers-older-event`.
+
+**Symptom.** A wallet had events at heights 0, 4 and 26, and an unfreeze revoked the last. `StreamVerdicts` named the one at 0. The kind, `EVENTS_FOUND`, was right.
+
+**Cause.** A claim indexes only its last match. The members of partly revoked claims were searched only if the index had no valid event at all.
+
+**Fix.** They are searched whenever a later indexed event is revoked, from the height of the valid one, and the latest of all is named.
+
+**Test.** `TestVerdictNamesTheLatestValidEventOfPartlyRevokedClaims` fails without the fix.
+
+**Cost.** Such a wallet's verdict reads those claims' bodies, and fails if no replica has one.
