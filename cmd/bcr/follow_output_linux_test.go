@@ -110,3 +110,13 @@ func TestCursorDoesNotPassARowThatThePipeReaderLeftUnread(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(content), "EVENTS_FOUND")
 }
+
+func TestFollowerRefusesACursorThatIsItsOutput(t *testing.T) {
+	t.Parallel()
+	path, link := filepath.Join(t.TempDir(), "changes.jsonl"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(path, link))
+	for _, cursorPath := range []string{path, link} {
+		err := followOneChange(t, verdictFlags{cursorPath: cursorPath, outputPath: path}, nil, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
+		require.ErrorContains(t, err, "--cursor must name a file of its own")
+	}
+}

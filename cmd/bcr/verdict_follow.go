@@ -34,6 +34,9 @@ func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Clien
 		output = file
 	}
 	if file, isFile := output.(*os.File); isFile && f.cursorPath != "" {
+		if isSameFile(file, f.cursorPath) { // Each save of the cursors would replace the rows.
+			return fmt.Errorf("--cursor must name a file of its own, but %s is the output", f.cursorPath)
+		}
 		if err := follower.PrepareOutput(command.Context(), file); err != nil {
 			return err
 		}
@@ -57,4 +60,10 @@ func (f *verdictFlags) openChangeLog(command *cobra.Command) (*os.File, error) {
 		return nil, err
 	}
 	return os.OpenFile(f.outputPath, openFlags, 0o666)
+}
+
+func isSameFile(file *os.File, path string) bool {
+	opened, openedErr := file.Stat()
+	named, namedErr := os.Stat(path)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
