@@ -20,7 +20,7 @@ func TestClaimBook(t *testing.T) {
 	builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, err)
 	key := devnettest.LoadFundedKey(t, cluster)
-	gateway, gatewayURL := startClaimCounter(t, nil)
+	gateway, gatewayURL := startClaimCounter(t)
 	registry := newClient(t, client.Config{ReplicaURLs: cluster.ListClientURLs(), GatewayURLs: []string{gatewayURL}})
 	account := client.NewAccount(registry, key)
 	returnError := func(_ common.Address, _ []*bcrv1.SubmitClaimResponse, err error) error { return err }

@@ -222,17 +222,19 @@ func TestVerdictReadReturnsTheReasonOfARefusal(t *testing.T) {
 }
 
 func TestAccountResendsOneRequestPastTheRetryTimeout(t *testing.T) {
-	replica := &fakeReplica{script: []error{newError(apierror.OutcomeUnknown), newError(apierror.NoQuorum), nil}}
-	registry := newClient(t, client.Config{ReplicaURLs: []string{startReplica(t, replica)}, RetryTimeout: time.Nanosecond})
-	key, err := crypto.GenerateKey()
-	require.NoError(t, err)
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		replica := &fakeReplica{script: []error{newError(apierror.OutcomeUnknown), newError(apierror.NoQuorum), nil}}
+		registry := network.newClient(t, client.Config{ReplicaURLs: []string{network.startReplica(t, replica)}, RetryTimeout: time.Nanosecond})
+		key, err := crypto.GenerateKey()
+		require.NoError(t, err)
 
-	response, err := client.NewAccount(registry, key).Transfer(t.Context(), common.Address{1}, 5)
+		response, err := client.NewAccount(registry, key).Transfer(t.Context(), common.Address{1}, 5)
 
-	require.NoError(t, err)
-	require.EqualValues(t, 9, response.GetCommitIndex())
-	first := replica.signatures[0]
-	require.Equal(t, []string{first, first, first}, replica.signatures)
+		require.NoError(t, err)
+		require.EqualValues(t, 9, response.GetCommitIndex())
+		first := replica.signatures[0]
+		require.Equal(t, []string{first, first, first}, replica.signatures)
+	})
 }
 
 func TestFollowDecisionsResumesWithoutGapOrRepeat(t *testing.T) {
@@ -261,37 +263,39 @@ func TestOverloadedClaimBacksOffAfterEachAttempt(t *testing.T) {
 }
 
 func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
-	const timeout, partBytes, partCount = 2 * time.Second, 16 << 10, 25
-	// GetVerdict takes the member for its verdict. Both responses take the padding for an unknown field.
-	body, err := proto.Marshal(&bcrv1.ListMembersResponse{Members: []*bcrv1.Event{{}}, MemberCount: 1})
-	require.NoError(t, err)
-	body = protowire.AppendBytes(protowire.AppendTag(body, 1000, protowire.BytesType), make([]byte, 3<<20))
-	for _, isStalled := range []bool{false, true} {
-		url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			socket, _, _ := http.NewResponseController(writer).Hijack()
-			defer socket.Close()
-			// One HTTP chunk, whose end arrives slowly into a buffer that has already grown.
-			slowOffset := len(body) - partCount*partBytes
-			fmt.Fprintf(socket, "HTTP/1.1 200 OK\r\nContent-Type: application/proto\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", len(body), body[:slowOffset])
-			if !isStalled {
-				for part := range slices.Chunk(body[slowOffset:], partBytes) {
-					time.Sleep(timeout * 5 / 4 / partCount)
-					_, _ = socket.Write(part)
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		const timeout, partBytes, partCount = 2 * time.Second, 16 << 10, 25
+		// GetVerdict takes the member for its verdict. Both responses take the padding for an unknown field.
+		body, err := proto.Marshal(&bcrv1.ListMembersResponse{Members: []*bcrv1.Event{{}}, MemberCount: 1})
+		require.NoError(t, err)
+		body = protowire.AppendBytes(protowire.AppendTag(body, 1000, protowire.BytesType), make([]byte, 3<<20))
+		for _, isStalled := range []bool{false, true} {
+			url := network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				socket, _, _ := http.NewResponseController(writer).Hijack()
+				defer socket.Close()
+				// One HTTP chunk, whose end arrives slowly into a buffer that has already grown.
+				slowOffset := len(body) - partCount*partBytes
+				fmt.Fprintf(socket, "HTTP/1.1 200 OK\r\nContent-Type: application/proto\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", len(body), body[:slowOffset])
+				if !isStalled {
+					for part := range slices.Chunk(body[slowOffset:], partBytes) {
+						time.Sleep(timeout * 5 / 4 / partCount)
+						_, _ = socket.Write(part)
+					}
+					fmt.Fprint(socket, "\r\n0\r\n\r\n")
 				}
-				fmt.Fprint(socket, "\r\n0\r\n\r\n")
+				<-t.Context().Done()
+			}))
+			reader := network.newClient(t, client.Config{ReplicaURLs: []string{url}, AttemptTimeout: timeout, RetryTimeout: time.Nanosecond})
+			var errs [2]error
+			var calls sync.WaitGroup
+			calls.Go(func() { _, errs[0] = reader.ListMembers(t.Context(), &bcrv1.ListMembersRequest{}) })
+			calls.Go(func() { _, errs[1] = reader.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{}) })
+			calls.Wait()
+			for _, err := range errs {
+				require.Equal(t, isStalled, err != nil, "error: %v", err)
 			}
-			<-t.Context().Done()
-		}))
-		reader := newClient(t, client.Config{ReplicaURLs: []string{url}, AttemptTimeout: timeout, RetryTimeout: time.Nanosecond})
-		var errs [2]error
-		var calls sync.WaitGroup
-		calls.Go(func() { _, errs[0] = reader.ListMembers(t.Context(), &bcrv1.ListMembersRequest{}) })
-		calls.Go(func() { _, errs[1] = reader.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{}) })
-		calls.Wait()
-		for _, err := range errs {
-			require.Equal(t, isStalled, err != nil, "error: %v", err)
 		}
-	}
+	})
 }
 
 func TestClientsStartAtDifferentReplicas(t *testing.T) {

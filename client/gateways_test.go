@@ -31,10 +31,14 @@ func (c *claimCounter) SubmitClaim(context.Context, *bcrv1.SubmitClaimRequest) (
 	return &bcrv1.SubmitClaimResponse{}, connecterror.Encode(c.failure)
 }
 
-func startClaimCounter(t *testing.T, failure error) (*claimCounter, string) {
-	counter := &claimCounter{failure: failure}
-	_, handler := bcrv1connect.NewRegistryServiceHandler(counter)
-	return counter, startServer(t, handler)
+func (c *claimCounter) newHandler() http.Handler {
+	_, handler := bcrv1connect.NewRegistryServiceHandler(c)
+	return handler
+}
+
+func startClaimCounter(t *testing.T) (*claimCounter, string) {
+	counter := new(claimCounter)
+	return counter, startServer(t, counter.newHandler())
 }
 
 func TestClaimReachesTheReplicasOnlyIfEveryGatewayFails(t *testing.T) {
@@ -51,20 +55,21 @@ func TestClaimReachesTheReplicasOnlyIfEveryGatewayFails(t *testing.T) {
 		"refusal after one crash": {crash, unready, overdraft, apierror.OutcomeUnknown, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, firstURL := startClaimCounter(t, test.firstGateway)
-			_, secondURL := startClaimCounter(t, test.secondGateway)
-			replica, replicaURL := startClaimCounter(t, test.replica)
-			registry := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, GatewayURLs: []string{firstURL, secondURL}})
-			_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
-			require.Equal(t, test.expectedReason, apierror.ReasonOf(err), err)
-			require.Equal(t, test.expectedReplicaCount, replica.claimCount.Load())
+			runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+				first, second, replica := &claimCounter{failure: test.firstGateway}, &claimCounter{failure: test.secondGateway}, &claimCounter{failure: test.replica}
+				firstURL, secondURL, replicaURL := network.startServer(t, first.newHandler()), network.startServer(t, second.newHandler()), network.startServer(t, replica.newHandler())
+				registry := network.newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, GatewayURLs: []string{firstURL, secondURL}})
+				_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
+				require.Equal(t, test.expectedReason, apierror.ReasonOf(err), err)
+				require.Equal(t, test.expectedReplicaCount, replica.claimCount.Load())
+			})
 		})
 	}
 }
 
 func TestClaimReachesTheReplicasIfAProxyRefusesItForTheGateway(t *testing.T) {
 	proxyURL := startServer(t, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusForbidden) }))
-	_, replicaURL := startClaimCounter(t, nil)
+	_, replicaURL := startClaimCounter(t)
 	registry := newClient(t, client.Config{ReplicaURLs: []string{replicaURL}, GatewayURLs: []string{proxyURL}})
 	_, err := registry.SubmitClaim(t.Context(), &bcrv1.SubmitClaimRequest{})
 	require.NoError(t, err)

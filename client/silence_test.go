@@ -21,10 +21,10 @@ import (
 )
 
 // startSilentReplicas returns the URLs of servers that never answer, and the number of their requests other than probes.
-func startSilentReplicas(t *testing.T, count int) (urls []string, callCount *atomic.Int64) {
+func startSilentReplicas(t *testing.T, network *simulatedNetwork, count int) (urls []string, callCount *atomic.Int64) {
 	callCount = new(atomic.Int64)
 	for range count {
-		urls = append(urls, startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		urls = append(urls, network.startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 			if request.URL.Path != "/readyz" {
 				callCount.Add(1)
 			}
@@ -35,35 +35,37 @@ func startSilentReplicas(t *testing.T, count int) (urls []string, callCount *ato
 }
 
 func TestCallSkipsEverySilentReplicaWithoutATimeout(t *testing.T) {
-	t.Parallel()
-	urls, silentCallCount := startSilentReplicas(t, 3)
-	registry := newClient(t, client.Config{ReplicaURLs: append(urls, startReplica(t, &fakeReplica{})), AttemptTimeout: time.Hour})
-	_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: "0x01"})
-	require.NoError(t, err)
-	require.EqualValues(t, 1, silentCallCount.Load())
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		urls, silentCallCount := startSilentReplicas(t, network, 3)
+		registry := network.newClient(t, client.Config{ReplicaURLs: append(urls, network.startReplica(t, &fakeReplica{})), AttemptTimeout: time.Hour})
+		_, err := registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{Wallet: "0x01"})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, silentCallCount.Load())
+	})
 }
 
 func TestSlowCallStaysWithAReplicaThatAnswersProbes(t *testing.T) {
-	t.Parallel()
-	body, err := proto.Marshal(&bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{}})
-	require.NoError(t, err)
-	probes := make(chan struct{}, 100)
-	slowURL := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/readyz" {
-			probes <- struct{}{}
-			return
-		}
-		for range 4 {
-			<-probes
-		}
-		writer.Header().Set("Content-Type", "application/proto")
-		_, _ = writer.Write(body)
-	}))
-	otherURLs, otherCallCount := startSilentReplicas(t, 1)
-	registry := newClient(t, client.Config{ReplicaURLs: append([]string{slowURL}, otherURLs...), AttemptTimeout: time.Hour})
-	_, err = registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
-	require.NoError(t, err)
-	require.Zero(t, otherCallCount.Load())
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		body, err := proto.Marshal(&bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{}})
+		require.NoError(t, err)
+		probes := make(chan struct{}, 100)
+		slowURL := network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/readyz" {
+				probes <- struct{}{}
+				return
+			}
+			for range 4 {
+				<-probes
+			}
+			writer.Header().Set("Content-Type", "application/proto")
+			_, _ = writer.Write(body)
+		}))
+		otherURLs, otherCallCount := startSilentReplicas(t, network, 1)
+		registry := network.newClient(t, client.Config{ReplicaURLs: append([]string{slowURL}, otherURLs...), AttemptTimeout: time.Hour})
+		_, err = registry.GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
+		require.NoError(t, err)
+		require.Zero(t, otherCallCount.Load())
+	})
 }
 
 func TestClientOpensAtMostMaxConnectionsPerReplica(t *testing.T) {
@@ -90,21 +92,23 @@ func TestClientOpensAtMostMaxConnectionsPerReplica(t *testing.T) {
 }
 
 func TestUnconfirmedVerdictIsReadFromTheOtherReplicas(t *testing.T) {
-	startReplica := func(reason bcrv1.VerdictReason) string {
-		body, err := proto.Marshal(&bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{Reason: reason}})
-		require.NoError(t, err)
-		return startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Type", "application/proto")
-			_, _ = writer.Write(body)
-		}))
-	}
-	const unconfirmed, confirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED, bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED
-	for _, lastReason := range []bcrv1.VerdictReason{confirmed, unconfirmed} {
-		urls := []string{startReplica(unconfirmed), startServer(t, http.NotFoundHandler()), startReplica(lastReason)}
-		response, err := newClient(t, client.Config{ReplicaURLs: urls}).GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
-		require.NoError(t, err)
-		require.Equal(t, lastReason, response.GetVerdict().GetReason())
-	}
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		startReplica := func(reason bcrv1.VerdictReason) string {
+			body, err := proto.Marshal(&bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{Reason: reason}})
+			require.NoError(t, err)
+			return network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("Content-Type", "application/proto")
+				_, _ = writer.Write(body)
+			}))
+		}
+		const unconfirmed, confirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED, bcrv1.VerdictReason_VERDICT_REASON_UNSPECIFIED
+		for _, lastReason := range []bcrv1.VerdictReason{confirmed, unconfirmed} {
+			urls := []string{startReplica(unconfirmed), network.startServer(t, http.NotFoundHandler()), startReplica(lastReason)}
+			response, err := network.newClient(t, client.Config{ReplicaURLs: urls}).GetVerdict(t.Context(), &bcrv1.GetVerdictRequest{})
+			require.NoError(t, err)
+			require.Equal(t, lastReason, response.GetVerdict().GetReason())
+		}
+	})
 }
 
 // streamingReplica sends one change, and keeps the stream open.
@@ -120,18 +124,20 @@ func (r streamingReplica) StreamVerdicts(ctx context.Context, _ *bcrv1.StreamVer
 }
 
 func TestFollowerReportsAnUnconfirmedVerdictOnlyFromTheLastReplica(t *testing.T) {
-	const unconfirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED
-	for _, lastReason := range []bcrv1.VerdictReason{0, unconfirmed} {
-		var urls []string
-		for _, reason := range []bcrv1.VerdictReason{unconfirmed, unconfirmed, lastReason} {
-			_, handler := bcrv1connect.NewRegistryServiceHandler(streamingReplica{reason: reason})
-			urls = append(urls, startServer(t, handler))
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		const unconfirmed = bcrv1.VerdictReason_VERDICT_REASON_SOURCE_UNCONFIRMED
+		for _, lastReason := range []bcrv1.VerdictReason{0, unconfirmed} {
+			var urls []string
+			for _, reason := range []bcrv1.VerdictReason{unconfirmed, unconfirmed, lastReason} {
+				_, handler := bcrv1connect.NewRegistryServiceHandler(streamingReplica{reason: reason})
+				urls = append(urls, network.startServer(t, handler))
+			}
+			request := &bcrv1.StreamVerdictsRequest{Wallets: []string{"0x" + strings.Repeat("1", 40)}}
+			err := network.newClient(t, client.Config{ReplicaURLs: urls}).FollowVerdicts(t.Context(), request, func(response *bcrv1.StreamVerdictsResponse) error {
+				require.Equal(t, lastReason, response.GetChanges()[0].GetReason())
+				return io.EOF
+			})
+			require.ErrorIs(t, err, io.EOF)
 		}
-		request := &bcrv1.StreamVerdictsRequest{Wallets: []string{"0x" + strings.Repeat("1", 40)}}
-		err := newClient(t, client.Config{ReplicaURLs: urls}).FollowVerdicts(t.Context(), request, func(response *bcrv1.StreamVerdictsResponse) error {
-			require.Equal(t, lastReason, response.GetChanges()[0].GetReason())
-			return io.EOF
-		})
-		require.ErrorIs(t, err, io.EOF)
-	}
+	})
 }

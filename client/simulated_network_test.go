@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/testkit/memnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 )
 
 // simulatedNetwork connects servers and clients in simulated time, in which a busy processor fires none of a client's timers.
@@ -20,8 +21,9 @@ type simulatedNetwork struct {
 	serverCount int
 }
 
-// runOnSimulatedNetwork runs test in a synctest bubble.
+// runOnSimulatedNetwork runs test in a synctest bubble. t must not be parallel.
 func runOnSimulatedNetwork(t *testing.T, test func(*testing.T, *simulatedNetwork)) {
+	defer racedetector.LimitProcessors()() // After a failure, the client sets timers that have already expired.
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Connections must end before the simulated time stops.
 		test(t, new(simulatedNetwork))
