@@ -23,6 +23,7 @@ func startEchoServer(t *testing.T, designatedCount int) string {
 			if designatedCount--; designatedCount >= 0 {
 				accepted.(*connection).assignTo(principal{isDesignated: true})
 			}
+			accepted.(*connection).addHandlers(1) // Without a handler, any host could revoke it after contendedStallTimeout.
 			go func() {
 				defer accepted.Close()
 				_, _ = io.Copy(accepted, accepted)
