@@ -83,9 +83,19 @@ func startDevCluster() (stop func()) {
 	os.Setenv("BCR_GENESIS", cluster.Layout.GenesisPath())
 	os.Setenv("BCR_SOURCE", cluster.SourceURL)
 	os.Setenv("BCR_KEY", cluster.Layout.FundedKeyPath())
+	waitForConfirmedHead(ctx, cluster)
 	return func() {
 		cluster.Close()
 		os.RemoveAll(directory)
+	}
+}
+
+// waitForConfirmedHead outlasts the 2 s for which a new replica delays its verdicts, which a busy machine can exceed.
+func waitForConfirmedHead(ctx context.Context, cluster *devnet.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for must(cluster.ListReplicas()[0].Client.GetReplicaStatus(ctx, &bcrv1.GetReplicaStatusRequest{})).GetSourceUnconfirmed() {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
