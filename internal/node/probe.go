@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -58,11 +59,19 @@ func (p *listenerProbe) dialListener() error {
 		return err
 	}
 	if p.usesTLS { // Handshakes have a queue of their own. The probe exchanges no data, so it needs no authentication.
-		return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
+		return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, VerifyConnection: checkNotExpired, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
 	}
 	if err := connection.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
 		return err
 	}
 	_, err = io.Copy(io.Discard, connection)
 	return err
+}
+
+// checkNotExpired fails for a certificate that a refuter's client would refuse as expired.
+func checkNotExpired(state tls.ConnectionState) error {
+	if expiry := state.PeerCertificates[0].NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("the listener's certificate expired at %v", expiry)
+	}
+	return nil
 }

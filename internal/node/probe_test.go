@@ -9,10 +9,13 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/netutil"
+
+	"github.com/wuyan-lending/bcr/internal/testkit/memnet"
 )
 
 func TestProbeFailsWhileTheListenerIsAtItsConnectionLimit(t *testing.T) {
@@ -44,6 +47,23 @@ func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
 	require.Error(t, probe.dialListener())
 	isAdmitting.Store(true)
 	require.Eventually(t, func() bool { return probe.dialListener() == nil }, time.Minute, time.Millisecond)
+}
+
+func TestProbeFailsOnceTheCertificateHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		listener, err := network.Listen("127.0.0.1:443")
+		require.NoError(t, err)
+		server := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: time.Minute}}
+		server.StartTLS()
+		defer time.Sleep(time.Minute) // Connections must end before the simulated time stops.
+		defer server.Close()
+		probe := &listenerProbe{dial: network.DialContext, address: listener.Addr().String(), usesTLS: true}
+		time.Sleep(time.Until(server.Certificate().NotAfter) - time.Second)
+		require.NoError(t, probe.dialListener())
+		time.Sleep(time.Second)
+		require.ErrorContains(t, probe.dialListener(), "expired")
+	})
 }
 
 func TestProbeFailsWhileARefutationWouldWaitForAWorker(t *testing.T) {
