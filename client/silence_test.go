@@ -69,26 +69,27 @@ func TestSlowCallStaysWithAReplicaThatAnswersProbes(t *testing.T) {
 }
 
 func TestClientOpensAtMostMaxConnectionsPerReplica(t *testing.T) {
-	t.Parallel()
-	var dialCount atomic.Int64
-	countDial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		dialCount.Add(1)
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
-	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		time.Sleep(20 * time.Millisecond)
-		writer.Header().Set("Content-Type", "application/proto")
-	}))
-	registry := newClient(t, client.Config{ReplicaURLs: []string{url}, DialContext: countDial, MaxConnectionsPerReplica: 2, AttemptTimeout: time.Hour})
-	var calls errgroup.Group
-	for range 20 {
-		calls.Go(func() error {
-			_, err := registry.Refute(t.Context(), &bcrv1.RefuteRequest{})
-			return err
-		})
-	}
-	require.NoError(t, calls.Wait())
-	require.LessOrEqual(t, dialCount.Load(), int64(2))
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		var dialCount atomic.Int64
+		countDial := func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return network.DialContext(ctx, protocol, address)
+		}
+		url := network.startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			time.Sleep(20 * time.Millisecond)
+			writer.Header().Set("Content-Type", "application/proto")
+		}))
+		registry := newClient(t, client.Config{ReplicaURLs: []string{url}, DialContext: countDial, MaxConnectionsPerReplica: 2, AttemptTimeout: time.Hour})
+		var calls errgroup.Group
+		for range 20 {
+			calls.Go(func() error {
+				_, err := registry.Refute(t.Context(), &bcrv1.RefuteRequest{})
+				return err
+			})
+		}
+		require.NoError(t, calls.Wait())
+		require.LessOrEqual(t, dialCount.Load(), int64(2))
+	})
 }
 
 func TestUnconfirmedVerdictIsReadFromTheOtherReplicas(t *testing.T) {

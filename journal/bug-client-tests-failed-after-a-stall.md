@@ -20,6 +20,14 @@ Pauses of the whole process with `SIGSTOP` showed none of these failures. Most a
 **Fix.** They run in simulated time, with the same assertions. So does `TestSlowCallStaysWithAReplicaThatAnswersProbes`, which shares a fixture.
 Under the race detector they use one processor, because of [its crash](bug-tests-depended-on-a-stall-or-a-seed.md). Each still fails for a mutant of the code that it covers.
 
+## A third connection at a limit of two
+
+**Symptom.** `TestClientOpensAtMostMaxConnectionsPerReplica` counted 3 dials in 1 of 118 runs, with delays of up to 1.1 s on oversubscribed cores.
+
+**Likely cause.** `net/http` closes a connection if its writer has not reported the end of the request 50 ms after the response. The next call then dials again.
+
+**Fix.** The test runs in simulated time, with the same assertion. It fails without the limit, and without the reuse of connections.
+
 ## A test of the listener never ended
 
 **Symptom.** With delays of up to 1.5 s, `TestRefusalIsAResetWhenEveryHostHasOneConnection` blocked in most runs.
