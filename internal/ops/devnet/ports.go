@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -22,6 +23,9 @@ const (
 	portsPerBlock  = 200
 	peerPortOffset = portsPerBlock / 2
 	maxReplicaID   = 59
+	// FindFreeAddresses prefers the last 16 blocks, and a cluster the others. It keeps a block until its process
+	// ends, so a stopped cluster whose block it took could not start again.
+	firstSparePort = firstBlockPort + (portBlockCount-16)*portsPerBlock
 	// A host's daemon has the port at its offset plus the host's id.
 	sourcePortOffset   = 60
 	attestorPortOffset = 80
@@ -37,14 +41,19 @@ type portBlock struct {
 }
 
 // reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others in random order.
-func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
+func reserveFreePorts(preferredBasePort int) (*portBlock, error) {
 	if preferredBasePort != 0 {
-		if block, err = reservePorts(preferredBasePort); err == nil {
+		if block, err := reservePorts(preferredBasePort); err == nil {
 			return block, nil
 		}
 	}
+	return reserveRandomBlock(false)
+}
+
+// reserveRandomBlock reserves the first free block of listBasePorts.
+func reserveRandomBlock(prefersSpare bool) (block *portBlock, err error) {
 	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems' ranges lie above every block.
-	for _, basePort := range listBasePorts(string(ephemeralRange)) {
+	for _, basePort := range listBasePorts(string(ephemeralRange), prefersSpare) {
 		if block, err = reservePorts(basePort); err == nil {
 			return block, nil
 		}
@@ -52,19 +61,22 @@ func reserveFreePorts(preferredBasePort int) (block *portBlock, err error) {
 	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portsPerBlock, err)
 }
 
-// listBasePorts returns the blocks in random order, except that those that overlap ephemeralRange come last.
-func listBasePorts(ephemeralRange string) []int {
+// listBasePorts returns the blocks in random order, except that those that overlap ephemeralRange come last. Of the
+// others, those from firstSparePort precede the rest if prefersSpare, and otherwise follow them.
+func listBasePorts(ephemeralRange string, prefersSpare bool) []int {
 	var firstEphemeral, lastEphemeral int
 	_, _ = fmt.Sscan(ephemeralRange, &firstEphemeral, &lastEphemeral) // An empty range overlaps nothing.
-	var outside, overlapping []int
+	var preferred, outside, overlapping []int
 	for _, blockIndex := range rand.Perm(portBlockCount) {
 		if basePort := firstBlockPort + blockIndex*portsPerBlock; basePort+portsPerBlock > firstEphemeral && basePort <= lastEphemeral {
 			overlapping = append(overlapping, basePort)
+		} else if isSpare := basePort >= firstSparePort; isSpare == prefersSpare {
+			preferred = append(preferred, basePort)
 		} else {
 			outside = append(outside, basePort)
 		}
 	}
-	return append(outside, overlapping...)
+	return slices.Concat(preferred, outside, overlapping)
 }
 
 func reservePorts(basePort int) (*portBlock, error) {
@@ -130,7 +142,7 @@ func FindFreeAddresses(count int) (addresses []string, err error) {
 	for ; len(addresses) < count; sparePorts.usedCount++ {
 		blockIndex, offset := sparePorts.usedCount/portsPerBlock, sparePorts.usedCount%portsPerBlock
 		if blockIndex == len(sparePorts.blocks) {
-			block, err := reserveFreePorts(0)
+			block, err := reserveRandomBlock(true)
 			if err != nil {
 				return nil, err
 			}
