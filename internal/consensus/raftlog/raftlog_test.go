@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
@@ -19,6 +20,11 @@ import (
 
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
+
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1") // A default, which the command line overrides.
+	m.Run()
+}
 
 const firstSegmentPath = "/log/0000000000000001.log"
 

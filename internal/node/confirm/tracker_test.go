@@ -1,6 +1,7 @@
 package confirm
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -11,6 +12,11 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
+
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1") // A default, which the command line overrides.
+	m.Run()
+}
 
 // answer is one confirmation in the model.
 type answer struct {
