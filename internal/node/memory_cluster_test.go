@@ -60,7 +60,10 @@ func runOnInjectedTime(t *testing.T, config node.Config, test func(*testing.T, *
 		synctest.Test(t, func(t *testing.T) { test(t, startMemoryCluster(t, config)) })
 		return
 	}
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	if deadline, ok := t.Deadline(); ok { // A hung child times out before this process does, so its stacks are reported.
+		command.Args = append(command.Args, fmt.Sprint("-test.timeout=", time.Until(deadline)*9/10))
+	}
 	command.Env = append(command.Environ(), bubbleVariable+"=1")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
