@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
+	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -73,41 +74,36 @@ var badRefutations = map[string]struct {
 }
 
 func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	refutation := cluster.sealFalseClaim(longWindowMs)
-	cluster.waitForClock(2)
-	for protocol, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
-		replica := newHTTP2Client(cluster.t, cluster.GetReplica(2).ClientURL, new(http.Transport), option)
-		for name, test := range badClaims {
-			t.Run(protocol+"/claim/"+name, func(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		refutation := cluster.sealFalseClaim(longWindowMs)
+		cluster.waitForClock(2)
+		for protocol, option := range map[string]connect.ClientOption{"gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
+			t.Log("protocol", protocol)
+			replica := newHTTP2Client(t, cluster.urls[1], &http.Transport{DialContext: cluster.network.DialContext}, option)
+			for name, test := range badClaims {
 				draft := cluster.draftClaim(inlineHistory)
 				test.change(draft)
 				request, _ := draft.signRequest()
 				_, err := replica.SubmitClaim(t.Context(), request)
-				requireReason(t, test.reason, err)
-				require.Equal(t, test.memberIndex, apierror.From(err).MemberIndex)
-			})
-		}
-		for name, test := range badRefutations {
-			t.Run(protocol+"/refutation/"+name, func(t *testing.T) {
+				require.Equal(t, test.reason, apierror.ReasonOf(err), "claim %s: %v", name, err)
+				require.Equal(t, test.memberIndex, apierror.From(err).MemberIndex, "claim %s", name)
+			}
+			for name, test := range badRefutations {
 				request := &bcrv1.RefuteRequest{ClaimId: refutation.GetClaimId(), Payee: testPayee, Proof: proveEvent(omittedPosition)}
 				test.change(request)
 				_, err := replica.Refute(t.Context(), request)
-				requireReason(t, test.reason, err)
-			})
-		}
-		t.Run(protocol+"/too few distinct attestors", func(t *testing.T) {
+				require.Equal(t, test.reason, apierror.ReasonOf(err), "refutation %s: %v", name, err)
+			}
 			checkpoint := getChain().SignCheckpoint(getChain().Head() - 1)
 			checkpoint.Attestations[1] = checkpoint.Attestations[0]
 			_, err := replica.SubmitCheckpoint(t.Context(), &bcrv1.SubmitCheckpointRequest{Checkpoint: checkpoint.ToProto()})
 			requireReason(t, apierror.TooFewAttestors, err)
-		})
-		t.Run(protocol+"/limits", func(t *testing.T) { checkRequestLimits(t, replica) })
-	}
-	require.EqualValues(t, 1, cluster.getRegistry().GetClaimCount())
-	require.EqualValues(t, testBond, cluster.getSupply().GetEscrowed())
-	cluster.requireRefuted(refutation)
+			checkRequestLimits(t, replica)
+		}
+		require.EqualValues(t, 1, cluster.getRegistry().GetClaimCount())
+		require.EqualValues(t, testBond, cluster.getSupply().GetEscrowed())
+		cluster.requireRefuted(refutation)
+	})
 }
 
 func checkRequestLimits(t *testing.T, replica bcrv1connect.RegistryServiceClient) {

@@ -11,41 +11,42 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func TestSweepFeedHasNoGapsFromAnyStart(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	repeatInBackground(t, 8, func(worker int) {
-		draft := cluster.draftClaim(emptyHistory)
-		draft.Filter, _ = claim.NewFilter([]claim.Term{{Contract: common.Address{1, byte(worker)}, Topic0: testTerm.Topic0, Slot: claim.Topic1}})
-		request, _ := draft.signRequest()
-		_, _ = cluster.client.SubmitClaim(t.Context(), request)
-	})
-	// These start at the first claim, in the backlog, and ahead of the registry.
-	for _, from := range []uint64{1, 7, cluster.getRegistry().GetClaimCount() + 400} {
-		stream, err := cluster.GetReplica(2).Client.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{RegistryEpoch: 1, FromSequence: from})
-		require.NoError(t, err)
-		knownFilters, passedIndex := map[uint64]bool{}, uint64(0)
-		for next := from; next < from+100; passedIndex = stream.Msg().GetCommitIndex() {
-			require.True(t, stream.Receive(), stream.Err())
-			for _, filter := range stream.Msg().GetFilters() {
-				require.NotContains(t, knownFilters, filter.GetFilterId())
-				knownFilters[filter.GetFilterId()] = true
-			}
-			records, err := claim.DecodeSweepRecords(nil, stream.Msg().GetRecords())
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		repeatInBackground(t, 8, func(worker int) {
+			draft := cluster.draftClaim(emptyHistory)
+			draft.Filter, _ = claim.NewFilter([]claim.Term{{Contract: common.Address{1, byte(worker)}, Topic0: testTerm.Topic0, Slot: claim.Topic1}})
+			request, _ := draft.signRequest()
+			_, _ = cluster.client.SubmitClaim(t.Context(), request)
+		})
+		// These start at the first claim, in the backlog, and ahead of the registry.
+		for _, from := range []uint64{1, 7, cluster.getRegistry().GetClaimCount() + 400} {
+			stream, err := cluster.newDirectClient(1).StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{RegistryEpoch: 1, FromSequence: from})
 			require.NoError(t, err)
-			for _, record := range records {
-				require.Equal(t, next, record.Sequence)
-				require.Greater(t, record.CommitIndex, passedIndex)
-				require.Contains(t, knownFilters, record.FilterID)
-				next++
+			knownFilters, passedIndex := map[uint64]bool{}, uint64(0)
+			for next := from; next < from+100; passedIndex = stream.Msg().GetCommitIndex() {
+				require.True(t, stream.Receive(), stream.Err())
+				for _, filter := range stream.Msg().GetFilters() {
+					require.NotContains(t, knownFilters, filter.GetFilterId())
+					knownFilters[filter.GetFilterId()] = true
+				}
+				records, err := claim.DecodeSweepRecords(nil, stream.Msg().GetRecords())
+				require.NoError(t, err)
+				for _, record := range records {
+					require.Equal(t, next, record.Sequence)
+					require.Greater(t, record.CommitIndex, passedIndex)
+					require.Contains(t, knownFilters, record.FilterID)
+					next++
+				}
+				require.Equal(t, next, stream.Msg().GetNextSequence())
 			}
-			require.Equal(t, next, stream.Msg().GetNextSequence())
+			_ = stream.Close()
 		}
-		_ = stream.Close()
-	}
+	})
 }
 
 func TestFeeds(t *testing.T) {

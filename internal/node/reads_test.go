@@ -36,34 +36,34 @@ func TestGetBodyReturnsTheCompressedMembers(t *testing.T) {
 }
 
 func TestMembersAndAbsenceProofsAreServedByEveryReplica(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	for subject, protocol := range map[history]connect.ClientOption{
-		emptyHistory: connect.WithGRPC(), inlineHistory: connect.WithGRPCWeb(),
-		externalHistory: connect.WithProtoJSON(), largestHistory: connect.WithGRPC(),
-	} {
-		draft := cluster.draftClaim(subject)
-		request, claimID := draft.signRequest()
-		_, err := newHTTP2Client(cluster.t, cluster.GetReplica(1).ClientURL, new(http.Transport), protocol).SubmitClaim(t.Context(), request)
-		require.NoError(t, err)
-		for i := range cluster.ListReplicas() {
-			replica := cluster.newClientFrom(i)
-			page, err := replica.ListMembers(t.Context(), &bcrv1.ListMembersRequest{ClaimId: claimID, Offset: draft.MemberCount / 2, Limit: 1})
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		for subject, protocol := range map[history]connect.ClientOption{
+			emptyHistory: connect.WithGRPC(), inlineHistory: connect.WithGRPCWeb(),
+			externalHistory: connect.WithProtoJSON(), largestHistory: connect.WithGRPC(),
+		} {
+			draft := cluster.draftClaim(subject)
+			request, claimID := draft.signRequest()
+			_, err := newHTTP2Client(t, cluster.urls[0], &http.Transport{DialContext: cluster.network.DialContext}, protocol).SubmitClaim(t.Context(), request)
 			require.NoError(t, err)
-			require.EqualValues(t, subject.eventCount, page.GetMemberCount())
-			require.Len(t, page.GetMembers(), int(min(1, subject.eventCount)))
-			for _, member := range page.GetMembers() {
-				require.Equal(t, subject.eventCount/2+1, member.GetPosition().GetHeight())
-			}
+			for i := range cluster.urls {
+				replica := cluster.newDirectClient(i)
+				page, err := replica.ListMembers(t.Context(), &bcrv1.ListMembersRequest{ClaimId: claimID, Offset: draft.MemberCount / 2, Limit: 1})
+				require.NoError(t, err)
+				require.EqualValues(t, subject.eventCount, page.GetMemberCount())
+				require.Len(t, page.GetMembers(), int(min(1, subject.eventCount)))
+				for _, member := range page.GetMembers() {
+					require.Equal(t, subject.eventCount/2+1, member.GetPosition().GetHeight())
+				}
 
-			absent := ledger.Position{Height: 2, LogIndex: 7}
-			response, err := replica.GetAbsenceProof(t.Context(), &bcrv1.GetAbsenceProofRequest{ClaimId: claimID, Position: absent.ToProto()})
-			require.NoError(t, err)
-			proof, err := claim.AbsenceProofFromProto(response.GetProof())
-			require.NoError(t, err)
-			require.NoError(t, proof.Verify(draft.MembersRoot, absent))
+				absent := ledger.Position{Height: 2, LogIndex: 7}
+				response, err := replica.GetAbsenceProof(t.Context(), &bcrv1.GetAbsenceProofRequest{ClaimId: claimID, Position: absent.ToProto()})
+				require.NoError(t, err)
+				proof, err := claim.AbsenceProofFromProto(response.GetProof())
+				require.NoError(t, err)
+				require.NoError(t, proof.Verify(draft.MembersRoot, absent))
+			}
 		}
-	}
+	})
 }
 
 func TestVerdictsFollowSettlementAndEvidence(t *testing.T) {
@@ -125,25 +125,23 @@ func (c *testCluster) sealFinalRenewals() (claimIDs []string, _ *bcrv1.GetVerdic
 }
 
 func TestWeakVerdictsExpireOnAReplicaWithoutAQuorum(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	_, request := cluster.sealFinalRenewals()
-	getReason := func(maxLagMs uint64, consistency *bcrv1.Consistency) bcrv1.VerdictReason {
-		request.Policy.MaxLagMs, request.Consistency = maxLagMs, consistency
-		response, err := cluster.GetReplica(1).Client.GetVerdict(t.Context(), request)
-		require.NoError(t, err)
-		return response.GetVerdict().GetReason()
-	}
-	const unconfirmed = bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED
-	require.NotEqual(t, unconfirmed, getReason(1000, nil))
-	for _, replica := range cluster.ListReplicas()[2:] {
-		replica.Kill()
-	}
-	time.Sleep(200 * time.Millisecond)
-	for _, consistency := range []*bcrv1.Consistency{{Level: &bcrv1.Consistency_Stale{Stale: true}}, {Level: &bcrv1.Consistency_MinCommitIndex{}}} {
-		require.NotEqual(t, unconfirmed, getReason(3_600_000, consistency))
-		require.Equal(t, unconfirmed, getReason(200, consistency))
-	}
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
+		_, request := cluster.sealFinalRenewals()
+		getReason := func(maxLagMs uint64, consistency *bcrv1.Consistency) bcrv1.VerdictReason {
+			request.Policy.MaxLagMs, request.Consistency = maxLagMs, consistency
+			response, err := cluster.newDirectClient(0).GetVerdict(t.Context(), request)
+			require.NoError(t, err)
+			return response.GetVerdict().GetReason()
+		}
+		const unconfirmed = bcrv1.VerdictReason_VERDICT_REASON_HEAD_UNCONFIRMED
+		require.NotEqual(t, unconfirmed, getReason(1000, nil))
+		runConcurrently(3, func(i int) { cluster.stopReplica[2+i]() })
+		time.Sleep(200 * time.Millisecond)
+		for _, consistency := range []*bcrv1.Consistency{{Level: &bcrv1.Consistency_Stale{Stale: true}}, {Level: &bcrv1.Consistency_MinCommitIndex{}}} {
+			require.NotEqual(t, unconfirmed, getReason(3_600_000, consistency))
+			require.Equal(t, unconfirmed, getReason(200, consistency))
+		}
+	})
 }
 
 func TestClaimsOfAVerdictAreListedInPages(t *testing.T) {
@@ -189,7 +187,7 @@ func TestReplicaWithoutAQuorumServesOnlyWeakReads(t *testing.T) {
 		_, err := minorityReplica.GetClaim(t.Context(), &bcrv1.GetClaimRequest{Consistency: consistency, Sequence: 1})
 		return err
 	}
-	require.NoError(t, readClaim(nil))
+	cluster.waitUntil(func() bool { return readClaim(nil) == nil }) // An election can refuse the read.
 	stream, err := minorityReplica.StreamSweep(t.Context(), &bcrv1.StreamSweepRequest{})
 	require.NoError(t, err)
 	defer stream.Close()
