@@ -28,4 +28,13 @@ A bubble runs its timers in turn, except one that has already expired when a gor
 
 **Fix.** The four tests of that file that set such timers use `racedetector.LimitProcessors`. They then had no overlap in 100 runs.
 
-**Still possible.** A few tests of `client`, `internal/node/api`, `internal/node/gateway` and `internal/index/remote` set 1 to 6 such timers in a run.
+**Still possible.** A few tests of `internal/node/api`, `internal/node/gateway` and `internal/index/remote` set 1 to 6 such timers in a run.
+
+## Two cluster tests that fail only on a starved machine
+
+Neither was changed. Both were measured on four cores.
+
+| Test | Failure | Margin with less load |
+|---|---|---|
+| `TestCleanContinuesWithoutTwoWholeHosts` | 1 of 1 run beside about 10 other test processes. The fault began 13 s into the 20 s of load. | Alone, under the race detector, the longest gap was 0.64 s, and the limit is about 5 s. |
+| `TestPromisesHoldWhenLeaderIsKilled` | 2 of 15 runs, four at a time. The load passed its deadline of 63 s, and the requests that this ended counted as transport errors. The slow phase was not identified. | Two at a time, under the race detector, four loads took 9 to 23 s. |
