@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 // PrepareOutput sets SyncOutput and OmitsHeader for a run that appends to file, and ends a row that a crash has truncated.
@@ -23,6 +25,9 @@ func (f *Follower) PrepareOutput(ctx context.Context, file *os.File) error {
 		return nil
 	case !info.Mode().IsRegular():
 		return nil
+	}
+	if err := filesystem.SyncEntries(os.Open, file.Name()); err != nil { // The file may be new, and must outlast the cursors.
+		return fmt.Errorf("sync the directories of the output file: %w", err)
 	}
 	if f.SyncOutput, f.OmitsHeader = file.Sync, info.Size() > 0; info.Size() == 0 {
 		return nil

@@ -156,13 +156,7 @@ func SyncDirectory[Directory syncCloser](open func(string) (Directory, error), p
 // SyncTree makes root, the entries that lead to it, and the files and directories in it durable. It follows no link below root, and skips what the
 // process may not read. open is os.Open or a vfs.FS's OpenDir, which also open a file.
 func SyncTree[File syncCloser](open func(string) (File, error), root string) error {
-	syncPath := func(path string) error {
-		// A read-only file system, which may hold a parent of root, answers EINVAL or EROFS.
-		if err := SyncDirectory(open, path); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
-			return err
-		}
-		return nil
-	}
+	syncPath := func(path string) error { return syncIfPermitted(open, path) }
 	err := fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case errors.Is(err, fs.ErrPermission):
@@ -176,7 +170,20 @@ func SyncTree[File syncCloser](open func(string) (File, error), root string) err
 	if err := cmp.Or(err, syncAncestors(syncPath, root+"/..")); err != nil {
 		return err
 	}
-	return syncPathEntries(syncPath, "./", root, 0)
+	return SyncEntries(open, root)
+}
+
+// SyncEntries makes the entries that lead to path durable, except in the directories that the process may not read.
+func SyncEntries[File syncCloser](open func(string) (File, error), path string) error {
+	return syncPathEntries(func(directory string) error { return syncIfPermitted(open, directory) }, "./", path, 0)
+}
+
+func syncIfPermitted[File syncCloser](open func(string) (File, error), path string) error {
+	// A read-only file system, which may hold a parent of a writable one, answers EINVAL or EROFS.
+	if err := SyncDirectory(open, path); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
 }
 
 // syncPathEntries calls syncAncestors for the directory of each name in path, and in the target of each link among them. A
