@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/wuyan-lending/bcr/internal/testkit/memnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 )
 
 func TestProbeFailsWhileTheListenerIsAtItsConnectionLimit(t *testing.T) {
@@ -50,6 +51,7 @@ func TestProbeFailsWhileHandshakesAreRefused(t *testing.T) {
 }
 
 func TestProbeFailsOnceTheCertificateHasExpired(t *testing.T) {
+	defer racedetector.LimitProcessors()()
 	synctest.Test(t, func(t *testing.T) {
 		network := new(memnet.Network)
 		listener, err := network.Listen("127.0.0.1:443")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
+	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -39,6 +40,7 @@ func (r *distantRegistry) BatchGetVerdicts(ctx context.Context, request *bcrv1.B
 }
 
 func TestBatchesInFlightFitTheUplink(t *testing.T) {
+	defer racedetector.LimitProcessors()()
 	const batchCount = 32
 	entries := listEntries(batchCount * 2000)
 	for name, test := range map[string]struct{ latency, uploadTime, maxDuration time.Duration }{
