@@ -22,3 +22,5 @@ a true dispute. The retest found that (`recount-drops-dispute-while-honest-index
 (`dead-second-index-holds-watermark`). After 3 s the watermark now passes a claim that the first index passes, if no other index names a block. The refutation still
 runs until every index answers. The cost: with a first index that lacks an event, the watermark can pass a false claim while the second is down, as it already did if that
 one was down from the start. `TestSecondIndexThatNamesNoBlockHoldsTheWatermarkOnlyBriefly` fails without the fix.
+At first, released disputes filled the workers, oldest first, and kept later ones from their release (`released-disputes-starve-later-ones`). They now queue behind all others;
+see `TestReleasedDisputesDoNotDelayTheReleaseOfLaterOnes`.

@@ -7,12 +7,19 @@ liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`
 
 **Cause.** A watcher counted one message of the feed at a time, and each count waited for every index. Only a timeout, at 5 s, paused an index.
 
-**Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. The size is what the fastest index that can pass
-claims counts in 1 s, and doubles while the time does not grow. A batch that times out is repeated in halves. Before, it was repeated whole, and could time out for ever.
+**Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. The limit doubles until a merged count
+times out. That count is discarded and pauses no index, and for 30 s the limit stays below it. Another batch that times out is repeated in halves. Before, it was
+repeated whole, and could time out for ever.
+
+**Failed attempts.** The first fix sized a count for the fastest index. It then timed out in an overloaded second one, which was paused although it alone had an event
+(`merged-count-pauses-honest-index`). It also shrank the limit whenever a count was slower, so a varying latency defeated it (`varying-latency-collapses-merge-limit`).
 
 **Rejected.** Skipping a slow index would lose the omissions that only it has. Concurrent counts would add load to an index that is slow from overload.
-Merging without a limit made an overloaded index time out.
 
-**Test.** `TestWatcherKeepsUpWithSlowIndexes` and `TestBatchThatTimesOutIsCountedInParts` fail without the fix. `TestMergedCount...` guard the merge itself.
+**Tests.** `TestWatcherKeepsUpWith...` and `TestBatchThatTimesOutIsCountedInParts` fail without the fix. `TestMergedCount...` guard the merge itself.
 
 **Cost.** A merged count holds a watermark until all its claims are counted. Slow indexes still delay each claim, by about twice the sum of their latencies.
+An overloaded index loses 5 s to each timeout, under a quarter of its time in the test.
+
+**Open.** An index that is too slow for the rate of claims still delays the others: `TestKnownIssueOverloadedIndexDelaysAllOthers`. The watcher cannot tell it from the only
+correct one. A fix needs a backlog for each index.

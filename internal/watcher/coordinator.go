@@ -136,7 +136,7 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 
 func (c *coordinator) completeTask(completed *task, result outcome) {
 	c.runningCounts[completed.kind]--
-	c.mergeLimits[completed.kind].recordSample(result.fastestSample)
+	c.mergeLimits[completed.kind].recordCount(completed, result.countDuration)
 	isSettlement := completed.kind.isRefutation() && result.err == nil && !result.isComplete
 	if isSettlement {
 		c.endOutage()
@@ -250,6 +250,8 @@ func (c *coordinator) enqueueTask(waiting *task) {
 	priority := waiting.firstSequence
 	if c.sweeper.Key == nil && waiting.kind != settledWork {
 		priority = waiting.deadlineClockMs + uint64(c.pacer.getRank(waiting.firstSequence)*deadlineSpreadMs)
+	} else if waiting.kind.isRefutation() && waiting.watermarkEntry.owner == nil { // It follows all that still hold the watermark.
+		priority = math.MaxInt64 + c.computeTimeKey(time.Now())
 	} else if waiting.kind.isRefutation() {
 		priority = c.computeTimeKey(waiting.creationTime.Add(c.sweeper.designation.Load().getQueueOffset(waiting.firstSequence)))
 	}

@@ -31,6 +31,9 @@ func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
 // countClaims counts the claims of batch in the indexes.
 func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome) {
 	unchecked, failures := s.findDisputes(ctx, batch, &result)
+	if batch.parts != nil && result.countDuration >= queryTimeout { // The index that timed out may be the only correct one.
+		return outcome{successors: batch.parts, countDuration: result.countDuration}
+	}
 	s.countCheckedClaims(len(batch.claims) - len(unchecked))
 	if len(unchecked) == 0 {
 		return result
@@ -67,7 +70,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			remaining = append(remaining, sealed)
 		}
 	}
-	result.successors = s.newRepeatedCountTasks(batch, remaining, result.hasTimedOut)
+	result.successors = s.newRepeatedCountTasks(batch, remaining, result.countDuration >= queryTimeout)
 	return result
 }
 
@@ -104,6 +107,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	}
 	checker := s.takeChecker()
 	defer checker.returnToPool()
+	checker.isMerged = batch.parts != nil
 	for i, checked := range checker.checkClaims(ctx, batch.claims, comparisonWaitTimeout) {
 		switch sealed := &batch.claims[i]; {
 		case checked.surplus > 0:
@@ -114,7 +118,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
 		}
 	}
-	result.fastestSample, result.hasTimedOut = checker.fastestSample, checker.hasTimedOut
+	result.countDuration = checker.countDuration
 	return unchecked, failures
 }
 

@@ -41,6 +41,8 @@ type fakeIndex struct {
 	headHeight    atomic.Uint64
 	// scopeLatency is the time to count one scope, and requestLatency the further time of each count.
 	scopeLatency, requestLatency time.Duration
+	// drawLatency, unless nil, adds to requestLatency.
+	drawLatency func() time.Duration
 	// inventedHeight, unless 0, is the height of an event that the chain does not have.
 	inventedHeight atomic.Uint64
 	isSilent       atomic.Bool
@@ -60,7 +62,11 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 	if f.isSilent.Load() {
 		<-ctx.Done()
 	}
-	if latency := f.requestLatency + f.scopeLatency*time.Duration(len(scopes)); latency > 0 {
+	latency := f.requestLatency + f.scopeLatency*time.Duration(len(scopes))
+	if f.drawLatency != nil {
+		latency += f.drawLatency()
+	}
+	if latency > 0 {
 		_ = wait.Sleep(ctx, latency) // The next line checks ctx.
 	}
 	if ctx.Err() != nil {

@@ -165,10 +165,10 @@ type checker struct {
 	results   []checkResult
 	// comparison is the latest one of the batch, whose claims mostly share it.
 	comparison *chainComparison
-	// fastestSample is that of the fastest index that can pass the batch's claims.
-	fastestSample countSample
-	// hasTimedOut reports that an index reached queryTimeout with the batch.
-	hasTimedOut bool
+	// isMerged keeps a timeout, which the size of the batch may have caused, from pausing an index.
+	isMerged bool
+	// countDuration is the time that the slowest index took for the batch.
+	countDuration time.Duration
 }
 
 // checkerPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
@@ -184,7 +184,7 @@ func (w *Watcher) takeChecker() *checker {
 // returnToPool returns c to checkerPool, without its references to filters and claims.
 func (c *checker) returnToPool() {
 	clear(c.scopes)
-	c.watcher, c.comparison = nil, nil
+	c.watcher, c.comparison, c.isMerged = nil, nil, false
 	checkerPool.Put(c)
 }
 
@@ -193,7 +193,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
-	c.fastestSample, c.hasTimedOut = countSample{}, false
+	c.countDuration = 0
 	for i := range claims {
 		c.scopes[i] = claims[i].getScope(c.sourceID)
 		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
@@ -205,12 +205,9 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 			}
 			continue
 		}
-		sample, canPass := c.countEvents(ctx, source), position == 0 || !c.isSigning
-		if canPass && sample.estimateCapacity() > c.fastestSample.estimateCapacity() {
-			c.fastestSample = sample
-		}
+		c.countEvents(ctx, source)
 		for i, count := range c.counts {
-			if result := &c.results[i]; result.addCount(source, count, &claims[i], canPass) && !result.isComplete {
+			if result := &c.results[i]; result.addCount(source, count, &claims[i], position == 0 || !c.isSigning) && !result.isComplete {
 				c.addComparison(ctx, result, source, count.Checkpoint, &claims[i])
 			}
 		}
@@ -221,23 +218,15 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	return c.results
 }
 
-// countEvents fills c.counts. The sample omits the scopes that source could not count.
-func (c *checker) countEvents(ctx context.Context, source *namedIndex) countSample {
+func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	startTime := time.Now()
 	source.CountEvents(ctx, c.scopes, c.counts)
-	hasTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
-	if c.hasTimedOut = c.hasTimedOut || hasTimedOut; hasTimedOut && len(c.indexes) > 1 && !source.isPaused.Swap(true) {
+	c.countDuration = max(c.countDuration, time.Since(startTime))
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(c.indexes) > 1 && !c.isMerged && !source.isPaused.Swap(true) {
 		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
 	}
-	sample := countSample{duration: time.Since(startTime)}
-	for i := range c.counts {
-		if c.counts[i].Err == nil {
-			sample.claimCount++
-		}
-	}
-	return sample
 }
 
 // resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.

@@ -12,36 +12,35 @@ import (
 const (
 	// mergeDelay is how long a first count waits in its queue before it is merged with those behind it.
 	mergeDelay = 500 * time.Millisecond
-	// mergedCountDuration is the time that a merged count is sized to take in one index. It leaves a margin to queryTimeout.
+	// mergedCountDuration lets the limit more than double after a count that was faster, in proportion.
 	mergedCountDuration = time.Second
+	// mergeCeilingLifetime bounds the share of an overloaded index's time that is lost to timeouts.
+	mergeCeilingLifetime = 30 * time.Second
 	// maxMergedClaims is the size of a full message of the feed.
 	maxMergedClaims = 2048
 )
 
-// countSample is the number of claims that an index counted in one call, and the time of that call.
-type countSample struct {
-	claimCount int
-	duration   time.Duration
-}
-
-// estimateCapacity returns how many claims the index counts in mergedCountDuration, if its time is proportional to their number.
-func (s countSample) estimateCapacity() float64 {
-	return float64(s.claimCount) * float64(mergedCountDuration) / float64(max(s.duration, 1))
-}
-
-// mergeLimit is the most claims of the next merged count.
+// mergeLimit is the most claims of the next merged count. A count's time does not tell latency from the cost of its claims, so the
+// limit grows until a count times out.
 type mergeLimit struct {
-	claimCount       int
-	previousDuration time.Duration
+	claimCount int
+	// ceiling bounds claimCount until ceilingExpiry.
+	ceiling       int
+	ceilingExpiry time.Time
 }
 
-// recordSample lets the limit double while the time of a count does not grow, since that time is then mostly latency.
-func (l *mergeLimit) recordSample(sample countSample) {
-	l.claimCount = int(min(maxMergedClaims, sample.estimateCapacity()))
-	if sample.duration <= l.previousDuration*5/4 {
-		l.claimCount = max(l.claimCount, min(maxMergedClaims, 2*sample.claimCount))
+// recordCount takes the time of the slowest index. The count after a timeout is not merged, so that it can pause an index that hangs.
+func (l *mergeLimit) recordCount(completed *task, duration time.Duration) {
+	if duration >= queryTimeout {
+		if l.claimCount = 0; completed.parts != nil {
+			l.ceiling, l.ceilingExpiry = completed.claimCount/2, time.Now().Add(mergeCeilingLifetime)
+		}
+		return
 	}
-	l.previousDuration = sample.duration
+	factor := max(2, float64(mergedCountDuration)/float64(max(duration, 1)))
+	if l.claimCount = max(l.claimCount, int(min(maxMergedClaims, factor*float64(completed.claimCount)))); time.Now().Before(l.ceilingExpiry) {
+		l.claimCount = min(l.claimCount, l.ceiling)
+	}
 }
 
 // mergeQueuedCounts returns first, which has just left its queue, or a task that replaces it and the next ones of that queue.
@@ -64,7 +63,7 @@ func (c *coordinator) mergeQueuedCounts(first *task) *task {
 		c.removeTask(part)
 	}
 	merged := c.sweeper.newCountTask(first.kind, claims)
-	merged.creationTime = parts[0].creationTime
+	merged.parts, merged.creationTime = parts, parts[0].creationTime
 	c.addTask(merged)
 	return merged
 }

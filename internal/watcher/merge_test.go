@@ -1,6 +1,8 @@
 package watcher_test
 
 import (
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,21 +71,82 @@ func TestMergedCountHoldsTheWatermarkAtItsFirstUncheckedClaim(t *testing.T) {
 		f.sealTrueClaims(100)
 		f.sealClaim(statusOpen, 4, 2, 3, 4)
 		f.sealTrueClaims(100)
+		time.Sleep(time.Minute)
 		f.requireOutcome(100)
 		f.index.headHeight.Store(4)
 		f.requireOutcome(201)
 	})
 }
 
-func TestMergedCountsDoNotTimeOutInAnOverloadedIndex(t *testing.T) {
-	const claimCount, scopeLatency = 400, 200 * time.Millisecond
+func TestMergedCountsKeepMostOfTheCapacityOfAnOverloadedIndex(t *testing.T) {
+	const claimCount, scopeLatency = 2000, 200 * time.Millisecond
 	runWithFixture(t, func(f *fixture) {
 		f.index.scopeLatency = scopeLatency
 		f.startWatcher()
 		startTime := time.Now()
 		f.sealTrueClaims(claimCount)
 		time.Sleep(time.Until(startTime.Add(claimCount * scopeLatency / 2)))
-		require.InDelta(f, claimCount/2, readLocked(f.registry, &f.registry.watermark), 11) // A merged count has at most 10 claims.
+		require.Greater(f, readLocked(f.registry, &f.registry.watermark), uint64(claimCount/2*3/4))
+	})
+}
+
+func TestMergedCountsDoNotPauseAnOverloadedIndexThatAloneHasAnEvent(t *testing.T) {
+	for _, hasKey := range []bool{true, false} {
+		runWithFixture(t, func(f *fixture) {
+			if f.index.missingHeight, f.addIndex().scopeLatency = 3, 150*time.Millisecond; !hasKey {
+				f.config.Key = nil
+			}
+			f.startWatcher()
+			const falseClaimCount = 30
+			for range falseClaimCount {
+				f.sealTrueClaims(9)
+				f.sealClaim(statusOpen, 3, 2)
+			}
+			time.Sleep(time.Minute)
+			require.Len(f, readLocked(f.registry, &f.registry.refuted), falseClaimCount)
+		})
+	}
+}
+
+func TestWatcherKeepsUpWithAnIndexWhoseLatencyVaries(t *testing.T) {
+	const claimCount = 4000
+	runWithFixture(t, func(f *fixture) {
+		random, second := rand.New(rand.NewPCG(1, 2)), f.addIndex()
+		var mutex sync.Mutex
+		second.drawLatency = func() time.Duration {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return time.Second + time.Duration(random.Int64N(int64(3*time.Second)))
+		}
+		f.config.Key = nil
+		f.startWatcher()
+		f.sealTrueClaims(claimCount)
+		f.sealFalseClaims(1)
+		f.requireOutcome(0, claimCount+1)
+	})
+}
+
+// Expected to fail: a watcher with one correct, fast index refutes each false claim soon, whatever its other indexes do.
+func TestKnownIssueOverloadedIndexDelaysAllOthers(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.addIndex().scopeLatency = 150 * time.Millisecond
+		f.startWatcher()
+		f.sealTrueClaims(1200)
+		f.sealFalseClaims(1)
+		time.Sleep(time.Minute)
+		require.Empty(f, readLocked(f.registry, &f.registry.refuted))
+	})
+}
+
+func TestIndexThatHangsDuringMergedCountsIsPaused(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		second := f.addIndex()
+		second.requestLatency = time.Second
+		f.startWatcher()
+		f.sealTrueClaims(200)
+		second.isSilent.Store(true)
+		f.sealTrueClaims(100)
+		f.requireOutcome(300)
 	})
 }
 

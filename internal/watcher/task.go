@@ -41,6 +41,8 @@ type task struct {
 	claims []sealedClaim
 	// packed, unless nil, is the message whose first claimCount records are the claims. They are decoded only to be counted.
 	packed *feedMessage
+	// parts is nil, or has the tasks that a merged count replaces.
+	parts []*task
 	// startTime, unless zero, is the earliest time of the next call of run.
 	creationTime, startTime time.Time
 	backoff                 wait.Backoff
@@ -84,9 +86,8 @@ type outcome struct {
 	err error
 	// successors count the claims that have no result yet.
 	successors []*task
-	// fastestSample and hasTimedOut are those of the checker of a count.
-	fastestSample countSample
-	hasTimedOut   bool
+	// countDuration is the time of the slowest index in a count.
+	countDuration time.Duration
 	// disputed has the claims with a surplus, and settled those that were settled before an index could count them.
 	disputed, settled []sealedClaim
 	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.

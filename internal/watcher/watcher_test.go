@@ -269,6 +269,22 @@ func TestSecondIndexThatNamesNoBlockHoldsTheWatermarkOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestReleasedDisputesDoNotDelayTheReleaseOfLaterOnes(t *testing.T) {
+	const claimCount = 40
+	runWithFixture(t, func(f *fixture) {
+		second := f.addIndex()
+		second.requestLatency = time.Second
+		second.inventedHeight.Store(1)
+		second.failsToList.Store(true)
+		f.startWatcher()
+		for range claimCount {
+			f.sealClaim(statusOpen, 1)
+			time.Sleep(time.Second)
+		}
+		f.requireOutcome(claimCount)
+	})
+}
+
 func TestSurplusHoldsTheWatermarkIfAnyIndexNamesItsBlock(t *testing.T) {
 	for _, failingPosition := range []int{1, 2} {
 		runWithFixture(t, func(f *fixture) {
