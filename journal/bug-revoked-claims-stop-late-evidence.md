@@ -12,3 +12,7 @@ sweep threshold 0 a liquidated wallet stayed `CLEAN`.
 **Test.** `TestEvidenceThatNoSourceProvesIsGivenUpOnlyUnderARevokedCheckpoint` fails without the fix.
 
 **Cost.** One read for each failed attempt. Evidence under a revoked checkpoint gets one attempt, even if a source could prove it later.
+
+**Claims above the true head.** The first fix missed revoked claims whose heights no index has yet. Over 8,192 of them filled the same backlog with counts
+(`revoked-claims-above-head-stop-late-evidence`). After an unfreeze, a settled claim that ends above the registry's latest checkpoint is now dropped, at the cost of one read
+for each repeated count. `TestRevokedClaimsAboveTheCheckpointDoNotStopLateEvidence` fails without that.

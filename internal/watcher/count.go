@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // getStatusReadDelay returns how long an index may lack a claim's heights before the watcher reads the claim's status and
@@ -70,8 +71,26 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			remaining = append(remaining, sealed)
 		}
 	}
+	if batch.kind == settledWork {
+		remaining = s.deleteRevokedClaims(ctx, remaining)
+	}
 	result.successors = s.newRepeatedCountTasks(batch, remaining, result.countDuration >= queryTimeout)
 	return result
+}
+
+// deleteRevokedClaims deletes the claims that end above the registry's latest checkpoint, so that an unfreeze must have revoked
+// theirs. They are no coverage, and an index may lack their heights for a long time.
+func (s *sweeper) deleteRevokedClaims(ctx context.Context, claims []sealedClaim) []sealedClaim {
+	if len(claims) == 0 {
+		return nil
+	}
+	registry, err := s.Registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{Consistency: claims[len(claims)-1].getConsistency()})
+	if err != nil || registry.GetUnfreezeEpoch() == 0 {
+		return claims
+	}
+	return slices.DeleteFunc(claims, func(sealed sealedClaim) bool {
+		return sealed.registryEpoch == registry.GetRegistryEpoch() && sealed.ThroughHeight > registry.GetCheckpoint().GetHeight()
+	})
 }
 
 // newRepeatedCountTasks halves the claims after a timeout, because the same batch might never end in time.

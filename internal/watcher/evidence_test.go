@@ -1,6 +1,7 @@
 package watcher_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -83,5 +84,30 @@ func TestProvableEvidenceIsSubmittedUnderARevokedCheckpoint(t *testing.T) {
 		f.startWatcher()
 		f.requireOutcome(1)
 		require.Equal(f, []uint64{2}, readLocked(f.registry, &f.registry.evidenceHeights))
+	})
+}
+
+func TestRevokedClaimsAboveTheCheckpointDoNotStopLateEvidence(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const revokedCount = 20_000 // More than the backlog of settled claims holds.
+		f.config.CursorPath = filepath.Join(f.TempDir(), "cursor")
+		f.sealClaim(statusFinal, 1)
+		stop := f.startWatcher()
+		f.requireOutcome(1)
+		stop()
+		f.registry.isCheckpointRevoked.Store(true)
+		f.index.headHeight.Store(headHeight - 1)
+		for range revokedCount {
+			f.sealClaim(statusFinal, headHeight+1)
+		}
+		f.sealClaim(statusFinal, 2)
+		f.sealClaim(statusFinal, headHeight, 2, 3)
+		f.registry.oldestOpenSequence = revokedCount + 4
+		f.startWatcher()
+		time.Sleep(time.Minute)
+		require.Equal(f, []uint64{2}, readLocked(f.registry, &f.registry.evidenceHeights))
+		f.index.headHeight.Store(headHeight) // A claim under the checkpoint has waited for the index.
+		time.Sleep(time.Minute)
+		require.Equal(f, []uint64{2, headHeight}, readLocked(f.registry, &f.registry.evidenceHeights))
 	})
 }

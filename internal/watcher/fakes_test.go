@@ -252,6 +252,9 @@ func (f *fakeRegistry) GetRegistry(ctx context.Context, request *bcrv1.GetRegist
 		}
 	}
 	response := &bcrv1.GetRegistryResponse{RegistryId: registryID.Hex(), RegistryEpoch: readLocked(f, &f.epoch), Checkpoint: readLocked(f, &f.checkpoint).ToProto()}
+	if f.isCheckpointRevoked.Load() {
+		response.UnfreezeEpoch = 2
+	}
 	for _, address := range readLocked(f, &f.designated) {
 		progress := &bcrv1.WatcherProgress{Watcher: address, CommitIndex: readLocked(f, &f.watermark), SeriesCommitIndex: readLocked(f, &f.seriesWatermark)}
 		response.DesignatedWatchers = append(response.DesignatedWatchers, progress)
