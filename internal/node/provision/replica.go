@@ -180,7 +180,7 @@ func (l Layout) CheckNoRestoredData() error {
 	for _, dataDirectory := range l.listPaths(GetDataDirectory("replica-*")) {
 		if filesystem.MayExist(filepath.Join(dataDirectory, StateDirectory)) && !filesystem.MayExist(filepath.Join(dataDirectory, LogDirectory)) {
 			return fmt.Errorf("%s holds restored data, and a copy of it would overwrite the replica's newer data: "+
-				"move each replica's data directory out of %s first", dataDirectory, l)
+				"first move the data directory of each replica that runs elsewhere out of %s", dataDirectory, l)
 		}
 	}
 	return nil
