@@ -11,3 +11,7 @@ Found by an independent tester, a model. Reproduction: `unfreeze-uncovers-older-
 **Test.** `TestVerdictNamesTheLatestValidEventOfPartlyRevokedClaims` fails without the fix.
 
 **Cost.** Such a wallet's verdict reads those claims' bodies, and fails if no replica has one.
+
+**Failed attempt.** The first fix read every such body without yielding, so 1,500 large claims of a third party delayed other wallets' verdicts by 7 s
+(`partly-revoked-claims-block-verdicts`). The search now yields before each body, and reads equal ones once; see `TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody`.
+Claims with different members still add time to their own wallet's verdict.

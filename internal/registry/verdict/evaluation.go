@@ -134,6 +134,9 @@ func (e *evaluation) findEvent(ctx context.Context, wallet common.Address) (*reg
 		return proven, err
 	}
 	return e.view.FindUnrevokedMember(wallet, e.policy.Filter, e.policy.FirstHeight, proven, func(body registry.Body) (claim.Members, error) {
+		if err := e.yield(); err != nil {
+			return nil, err
+		}
 		return e.loadMembers(ctx, body)
 	})
 }

@@ -141,6 +141,32 @@ func TestVerdictNamesTheLatestValidEventOfPartlyRevokedClaims(t *testing.T) {
 	}
 }
 
+func TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody(t *testing.T) {
+	const bodyCount, copyCount = 5, 4
+	state := registrytest.New(t)
+	for range bodyCount + 1 {
+		state.AddBlocks(1, liquidation)
+	}
+	for i := range uint64(bodyCount * copyCount) {
+		statement := state.NewClaim(i%bodyCount, bodyCount)
+		statement.Bond += i
+		state.Seal(statement)
+	}
+	state.Freeze()
+	state.Unfreeze(bodyCount - 1)
+	loadCount, hasYielded := 0, false
+	evaluator := verdict.NewEvaluator(func(ctx context.Context, body registry.Body) (claim.Members, error) {
+		require.True(t, hasYielded)
+		loadCount, hasYielded = loadCount+1, false
+		return loadInlineMembers(ctx, body)
+	})
+	ctx := verdict.WithYield(t.Context(), func() error { hasYielded = true; return nil })
+	verdicts, err := evaluator.Evaluate(ctx, state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, time.Now(), registrytest.Borrower)
+	require.NoError(t, err)
+	require.EqualValues(t, bodyCount-1, verdicts[0].GetEvent().GetPosition().GetHeight())
+	require.Equal(t, bodyCount, loadCount)
+}
+
 func TestRevokedLatestEventUncoversAnEarlierOne(t *testing.T) {
 	state := registrytest.New(t)
 	for height := range uint64(2) {
