@@ -23,3 +23,8 @@ limit on the size of a message, so a message of 7 MB passed. It now measures eac
 | A test on injected time had 5 minutes of real time. Under `-race` on oversubscribed cores, the slowest took 144 s. | Its timeout follows that of `go test`. |
 | The property tests of `raftlog` and `confirm` drew a new seed in each run. Each passed 5,000 cases. | The default seed is 1. |
 | `devnet.FindFreeAddresses` keeps a random block of ports until its process ends. A stopped cluster whose block it took waits only 2 minutes to restart. | It prefers 16 blocks that clusters take last: `TestClustersAndSpareAddressesPreferDisjointBlocks`. |
+
+## A test of the body store
+
+`TestFindCopyReportsNoAbsenceDuringAReplay` failed once under `-race` with "body not found". It took an answer of `FindCopy`, which reads the segments, for
+the end of the replay, and then read the incomplete index. It now waits for the replay.

@@ -77,6 +77,8 @@ func TestFindCopyReportsNoAbsenceDuringAReplay(t *testing.T) {
 		_, err := store.FindCopy(makeClaimID(1), acceptBody)
 		return errors.Is(err, ErrNotFound)
 	}, 30*time.Second, time.Millisecond)
+	_, err = store.GetCursor() // Unlike FindCopy, it waits for the replay.
+	require.NoError(t, err)
 	store.requireRange(0, 1)
 }
 
