@@ -32,10 +32,6 @@ func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
 // countClaims counts the claims of batch in the indexes.
 func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome) {
 	unchecked, failures := s.findDisputes(ctx, batch, &result)
-	if batch.parts != nil && result.countDuration >= queryTimeout { // The index that timed out may be the only correct one.
-		return outcome{successors: batch.parts, countDuration: result.countDuration}
-	}
-	s.countCheckedClaims(len(batch.claims) - len(unchecked))
 	if len(unchecked) == 0 {
 		return result
 	}
@@ -71,10 +67,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			remaining = append(remaining, sealed)
 		}
 	}
-	if batch.kind == settledWork {
-		remaining = s.deleteRevokedClaims(ctx, remaining)
-	}
-	result.successors = s.newRepeatedCountTasks(batch, remaining, result.countDuration >= queryTimeout)
+	result.successors = s.newRepeatedCountTasks(ctx, batch, remaining, result.countDuration >= queryTimeout)
 	return result
 }
 
@@ -94,7 +87,10 @@ func (s *sweeper) deleteRevokedClaims(ctx context.Context, claims []sealedClaim)
 }
 
 // newRepeatedCountTasks halves the claims after a timeout, because the same batch might never end in time.
-func (s *sweeper) newRepeatedCountTasks(previous *task, claims []sealedClaim, hasTimedOut bool) (repeated []*task) {
+func (s *sweeper) newRepeatedCountTasks(ctx context.Context, previous *task, claims []sealedClaim, hasTimedOut bool) (repeated []*task) {
+	if previous.kind == settledWork {
+		claims = s.deleteRevokedClaims(ctx, claims)
+	}
 	partLength := len(claims)
 	if hasTimedOut {
 		partLength = (partLength + 1) / 2
@@ -118,7 +114,8 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 	return repeated
 }
 
-// findDisputes adds the claims with a surplus to result, and returns those that it could not check.
+// findDisputes adds the claims with a surplus to result, and returns those that it could not check. A merged batch that times out
+// has no result but its parts.
 func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
 	s.waitForSplitCounts(ctx, batch.claims)
 	if batch.kind == settledWork {
@@ -137,7 +134,11 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
 		}
 	}
-	result.countDuration = checker.countDuration
+	if result.countDuration = checker.countDuration; checker.isMerged && result.countDuration >= queryTimeout {
+		result.disputed, result.successors = nil, batch.parts // The index that timed out may be the only correct one.
+		return nil, nil
+	}
+	s.countCheckedClaims(len(batch.claims) - len(unchecked))
 	return unchecked, failures
 }
 
