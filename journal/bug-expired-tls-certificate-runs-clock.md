@@ -6,9 +6,14 @@ Found by an independent tester, a model. Reproduction: `expired-tls-certificate-
 
 **Cause.** The probe that tells whether a replica accepts refutations verifies no certificate.
 
-**Fix.** It fails once the certificate that the listener serves has expired.
+**Fix.** It fails once a certificate of the chain that the listener serves has expired, or the cluster's authority that issued it. The `replicas` link names that certificate.
 
-**Test.** `TestProbeFailsOnceTheCertificateHasExpired` fails without the fix.
+**Failed attempt.** The first fix checked only the leaf (`expired-chain-runs-clock`), and the status did not say why the clock had stopped.
 
-**Cost.** Nothing becomes final while a majority's certificates are expired by their own wall clocks, also if those clocks are wrong, or if a proxy in front of them ignores the expiry.
-A certificate that clients refuse for another reason, such as an unknown authority, is beyond the replica's knowledge.
+**Tests.** `TestProbeFailsOnceTheCertificateHasExpired` and `TestProbeChecksTheExpiryOfTheChainAndOfItsAuthority` fail without the fix.
+
+**Cost.** Nothing becomes final while a majority's certificates are expired by their own wall clocks. That holds also if those clocks are wrong, if a proxy ignores the expiry,
+or if clients do not need the expired part of the chain.
+
+**Open.** A replica cannot know which authorities its clients trust, nor tell a certificate that is not yet valid from its own wall clock being behind, which it must survive.
+See `TestKnownIssueProbeAcceptsACertificateThatIsNotYetValid`.

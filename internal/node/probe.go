@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,9 @@ type listenerProbe struct {
 	// probeWorkers waits in the queue of refutations.
 	probeWorkers func(context.Context) error
 	isServing    atomic.Bool
+	// authorities are those of the cluster.
+	authorities []*x509.Certificate
+	expiryErr   atomic.Pointer[error]
 }
 
 // isAcceptingRefutations is the replica's input to the challenge clock. The probe misses a refusal between two of its connections.
@@ -59,7 +64,7 @@ func (p *listenerProbe) dialListener() error {
 		return err
 	}
 	if p.usesTLS { // Handshakes have a queue of their own. The probe exchanges no data, so it needs no authentication.
-		return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, VerifyConnection: checkNotExpired, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
+		return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, VerifyConnection: p.checkNotExpired, CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
 	}
 	if err := connection.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
 		return err
@@ -68,10 +73,22 @@ func (p *listenerProbe) dialListener() error {
 	return err
 }
 
-// checkNotExpired fails for a certificate that a refuter's client would refuse as expired.
-func checkNotExpired(state tls.ConnectionState) error {
-	if expiry := state.PeerCertificates[0].NotAfter; time.Now().After(expiry) {
-		return fmt.Errorf("the listener's certificate expired at %v", expiry)
+// checkNotExpired fails if a certificate of the listener's chain, or the cluster's authority that issued it, has expired.
+func (p *listenerProbe) checkNotExpired(state tls.ConnectionState) (err error) {
+	defer func() { p.expiryErr.Store(&err) }()
+	now, last := time.Now(), state.PeerCertificates[len(state.PeerCertificates)-1]
+	for index, certificate := range slices.Concat(state.PeerCertificates, p.authorities) {
+		if now.After(certificate.NotAfter) && (index < len(state.PeerCertificates) || last.CheckSignatureFrom(certificate) == nil) {
+			return fmt.Errorf("the API's certificate %q expired at %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
+// getExpiryError returns the latest result of checkNotExpired.
+func (p *listenerProbe) getExpiryError() error {
+	if err := p.expiryErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

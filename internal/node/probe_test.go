@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/netutil"
 
+	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 	"github.com/wuyan-lending/bcr/internal/testkit/memnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/racedetector"
 )
@@ -65,7 +68,33 @@ func TestProbeFailsOnceTheCertificateHasExpired(t *testing.T) {
 		require.NoError(t, probe.dialListener())
 		time.Sleep(time.Second)
 		require.ErrorContains(t, probe.dialListener(), "expired")
+		require.ErrorContains(t, probe.getExpiryError(), "expired")
 	})
+}
+
+func TestProbeChecksTheExpiryOfTheChainAndOfItsAuthority(t *testing.T) {
+	var chains [2][]*x509.Certificate
+	for i := range chains {
+		authority, err := pki.NewAuthority()
+		require.NoError(t, err)
+		pair, err := authority.IssuePeer(1)
+		require.NoError(t, err)
+		chains[i], err = pki.ParseCertificates(slices.Concat(pair.CertificatePEM, authority.EncodeCertificate()))
+		require.NoError(t, err)
+	}
+	leaf, issuer, unrelated := chains[0][0], chains[0][1], chains[1][1]
+	probe := &listenerProbe{authorities: []*x509.Certificate{unrelated, issuer}}
+	unrelated.NotAfter = time.Now().Add(-time.Hour)
+	require.NoError(t, probe.checkNotExpired(tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}))
+	issuer.NotAfter = unrelated.NotAfter
+	require.Error(t, probe.checkNotExpired(tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}))
+	require.Error(t, new(listenerProbe).checkNotExpired(tls.ConnectionState{PeerCertificates: chains[0]}))
+}
+
+// Expected to fail: a replica whose certificate every client refuses does not count as accepting refutations.
+func TestKnownIssueProbeAcceptsACertificateThatIsNotYetValid(t *testing.T) {
+	leaf := &x509.Certificate{NotBefore: time.Now().Add(time.Hour), NotAfter: time.Now().Add(2 * time.Hour)}
+	require.NoError(t, new(listenerProbe).checkNotExpired(tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}))
 }
 
 func TestProbeFailsWhileARefutationWouldWaitForAWorker(t *testing.T) {

@@ -48,6 +48,8 @@ type Config struct {
 	Metrics   prometheus.Registerer
 	// CheckDiskSpace returns the refusal for new claims and transfers while the disk is nearly full.
 	CheckDiskSpace func() error
+	// CheckCertificate fails once the API's certificate has expired.
+	CheckCertificate func() error
 }
 
 // Monitor is safe for concurrent use.
@@ -193,7 +195,7 @@ func (m *Monitor) observeCluster(ctx context.Context) *observation {
 }
 
 func (m *Monitor) describeRefusal() string {
-	if refusal := cmp.Or(m.config.Replica.GetStatus().Refusal, m.config.CheckDiskSpace(), m.config.Headers.CheckWritable()); refusal != nil {
+	if refusal := cmp.Or(m.config.Replica.GetStatus().Refusal, m.config.CheckDiskSpace(), m.config.Headers.CheckWritable(), m.config.CheckCertificate()); refusal != nil {
 		return refusal.Error()
 	}
 	return ""
