@@ -80,3 +80,29 @@ func TestKnownIssueDamagedLogsDoNotRefillEachOther(t *testing.T) {
 		require.ErrorContains(t, damaged.getStatus().Refusal, "its own log is empty or damaged")
 	}
 }
+
+// Expected to fail: the challenge clock should run while three healthy replicas reach each other. The test passes while a leader
+// stays whose only majority includes a follower that accepts no refutations.
+// See journal/bug-unhealthy-follower-behind-partial-partition-stops-clock.md.
+func TestKnownIssuePartialPartitionWithUnhealthyFollowerStopsChallengeClock(t *testing.T) {
+	c := startCluster(t, 5)
+	leader, followers := c.getRoles()
+	unhealthy := followers[0]
+	unhealthy.sheddingUntil = time.Hour
+	require.Greater(t, c.measureClockRate(), 0.95, "the unhealthy follower alone")
+
+	unhealthy.sheddingUntil = 0
+	for _, unreachable := range followers[2:] {
+		c.blocked[direction{from: leader.id, to: unreachable.id}] = true
+		c.blocked[direction{from: unreachable.id, to: leader.id}] = true
+	}
+	require.Greater(t, c.measureClockRate(), 0.95, "the partial partition alone")
+
+	unhealthy.sheddingUntil = time.Hour
+	require.Zero(t, c.measureClockRate(), "the issue is fixed: remove its row from the README")
+	require.Equal(t, leader.id, c.findLeader().id)
+	c.requireWrite(leader)
+
+	c.partitionNetwork(leader)
+	require.Greater(t, c.measureClockRate(), 0.95, "the leader is isolated")
+}

@@ -1,0 +1,19 @@
+# An unhealthy follower and a partial partition stop the challenge clock (open)
+
+**Found by:** an independent tester, which was a model.
+
+**Symptom:** Leader 1 of five replicas lost its links to 4 and 5, and replica 2 accepted no refutations, because its API port was blocked or its API certificate
+had expired. The challenge clock's rate was 0 for the whole measurement of 20 or 30 s, although 3, 4 and 5 were healthy and connected. An expired certificate
+on the leader had the same effect. The rate was 1 with either fault alone, and once the leader was cut off entirely.
+
+**Cause:** The clock needs health reports from a majority, but a leader stays while any majority answers it. `shouldResign` considers only the leader's
+storage, so nothing hands over when ticks commit without such reports. Replicas 2 and 3 still hear the leader, and refuse the pre-votes of 4 and 5.
+
+**Fix:** None. A leader whose ticks earn no credit would have to hand over to a voter that reaches a healthy majority. It does not know its followers' links,
+and must not cause repeated elections when no such voter exists, as under an overload of all replicas.
+
+**Tests:** `TestKnownIssuePartialPartitionWithUnhealthyFollowerStopsChallengeClock` shows the follower's case, each fault alone, and the isolated leader.
+
+**Reproductions:** `unhealthy-follower-behind-partial-partition-stops-clock`.
+
+**Failed attempts:** No fix was tried. The bug was found late, and earlier changes to leadership had caused regressions.
