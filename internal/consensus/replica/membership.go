@@ -218,6 +218,11 @@ func (r *Replica) HandOverLeadership(ctx context.Context, id uint64) error {
 	if voters := r.GetStatus().Membership.GetVoters(); !slices.Contains(voters, id) {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not among the voters %v", id, voters)
 	}
+	if r.GetStatus().LeaderID == id { // This replica may not have heard of a later leader.
+		if _, err := r.WaitLinearizable(ctx); err != nil {
+			return err
+		}
+	}
 	return r.waitForHandover(ctx, id, handoverTimeout, func(status Status) bool { return status.LeaderID == id })
 }
 

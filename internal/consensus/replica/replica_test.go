@@ -49,6 +49,14 @@ func TestStoppedLeaderIsReplacedAndRejoins(t *testing.T) {
 	cluster.requireReplicated(2, 1)
 }
 
+func TestHandoverDoesNotTrustAnUnconfirmedLeader(t *testing.T) {
+	cluster := startCluster(t, 3, 3)
+	cluster.requireSuccess(func() error { return cluster.replicas[1].HandOverLeadership(t.Context(), 1) })
+	cluster.replicas[2].stop()
+	cluster.replicas[3].stop()
+	require.Error(t, cluster.replicas[1].HandOverLeadership(t.Context(), 1))
+}
+
 func TestReplicaWithoutQuorumRefuses(t *testing.T) {
 	cluster := startCluster(t, 3, 3)
 	cluster.replicas[1].stop()
