@@ -11,3 +11,6 @@ Found by an independent tester, a model. Reproduction: `book-fails-on-slow-uplin
 **Test.** `TestBatchesInFlightFitTheUplink` fails without the fix.
 
 **Cost.** Four rounds of requests pass before 16 batches are in flight.
+
+**Failed attempt.** At first only a batch's own time counted. With BBR at 1.3 Mbit/s, quick batches then grew the window while others starved, and 6 of 13 runs failed
+(`book-still-fails-on-buffered-uplink`). The age of the oldest batch in flight now counts, and 80 of 80 pass. See `TestQuickBatchesDoNotGrowTheWindowWhileOneStarves`.

@@ -74,7 +74,7 @@ type Underwriter struct {
 func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
-	summary, window, timer := make(Summary), parallel.NewWindow(1, maxBatchesInFlight), batchTimer{minDuration: math.MaxInt64}
+	summary, window, timer := make(Summary), parallel.NewWindow(1, maxBatchesInFlight), batchTimer{startTimes: map[int]time.Time{}, minDuration: math.MaxInt64}
 	// A batch owns output and summary from when its predecessor is written until it is written itself.
 	lastWritten := make(chan struct{})
 	close(lastWritten)
@@ -83,12 +83,12 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 		lastWritten = written
 		window.AcquireSlot(ctx) // fetchResults reports the end of ctx.
 		group.Go(func() error {
-			startTime := time.Now()
+			timer.startBatch(batchIndex)
 			results, err := u.fetchResults(ctx, batchIndex, batch)
 			if err != nil {
 				return err
 			}
-			window.ReleaseSlot(timer.isDelayed(time.Since(startTime)))
+			window.ReleaseSlot(timer.finishBatch(batchIndex))
 			var encoded bytes.Buffer
 			if err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0); err != nil {
 				return err
@@ -114,15 +114,26 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 
 // batchTimer tells the delay that concurrent batches cause each other from the latency of one.
 type batchTimer struct {
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// startTimes has the batches in flight, by index.
+	startTimes  map[int]time.Time
 	minDuration time.Duration
 }
 
-func (t *batchTimer) isDelayed(duration time.Duration) bool {
+func (t *batchTimer) startBatch(batchIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.minDuration = min(t.minDuration, duration)
-	return duration-t.minDuration > maxBatchDelay
+	t.startTimes[batchIndex] = time.Now()
+}
+
+// finishBatch reports whether this batch or another in flight is delayed, since connections can share a link unequally.
+func (t *batchTimer) finishBatch(batchIndex int) (isDelayed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.minDuration = min(t.minDuration, time.Since(t.startTimes[batchIndex]))
+	oldestTime := slices.MinFunc(slices.Collect(maps.Values(t.startTimes)), time.Time.Compare)
+	delete(t.startTimes, batchIndex)
+	return time.Since(oldestTime)-t.minDuration > maxBatchDelay
 }
 
 func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {

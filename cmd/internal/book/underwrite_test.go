@@ -59,3 +59,30 @@ func TestBatchesInFlightFitTheUplink(t *testing.T) {
 		})
 	}
 }
+
+// unfairRegistry starves its second call for 2.5 s, and records how many calls then run.
+type unfairRegistry struct {
+	distantRegistry
+	callCount, runningCount atomic.Int64
+	finalRunningCount       int64
+}
+
+func (r *unfairRegistry) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGetVerdictsRequest) (*bcrv1.BatchGetVerdictsResponse, error) {
+	r.runningCount.Add(1)
+	defer r.runningCount.Add(-1)
+	if r.callCount.Add(1) == 2 {
+		time.Sleep(2500 * time.Millisecond)
+		r.finalRunningCount = r.runningCount.Load()
+	}
+	return r.distantRegistry.BatchGetVerdicts(ctx, request)
+}
+
+func TestQuickBatchesDoNotGrowTheWindowWhileOneStarves(t *testing.T) {
+	defer racedetector.LimitProcessors()()
+	synctest.Test(t, func(t *testing.T) {
+		registry := &unfairRegistry{distantRegistry: distantRegistry{latency: 700 * time.Millisecond}}
+		_, err := book.Underwriter{Registry: registry, ReportProgress: func(int) {}}.WriteVerdicts(t.Context(), listEntries(20*2000), io.Discard)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, registry.finalRunningCount)
+	})
+}
