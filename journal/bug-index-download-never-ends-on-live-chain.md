@@ -11,3 +11,6 @@ Found by an independent tester, a model. Reproduction: `index-download-never-end
 **Test.** `TestDownloadVerifiesEachSegmentOnceForAllItsAttempts` fails without the fix.
 
 **Cost.** Damage that follows a segment's verification is left to the reader's own checksums, as it was after the last attempt.
+
+**Open.** With a round trip of 100 ms and a block every 20 ms, 7 of 9 downloads still fail (`index-download-fails-from-distant-source`): the tail is replaced between
+its listing and its request. A fix needs the host to keep a listed tail, and was not tried. See `TestKnownIssueDownloadNeverCatchesAShortLivedTail`.

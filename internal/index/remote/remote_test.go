@@ -243,6 +243,16 @@ func TestDownloadVerifiesEachSegmentOnceForAllItsAttempts(t *testing.T) {
 	requireCopy(t, chain, directory)
 }
 
+// Expected to fail: a download ends although the peer replaces its tail segment within every round trip.
+func TestKnownIssueDownloadNeverCatchesAShortLivedTail(t *testing.T) {
+	chain := newChain()
+	writer := buildIndex(t, chain, t.TempDir(), index.Shard{})
+	require.NoError(t, writer.Append(chain.AddBlock()))
+	_, client := serveIndex(t, writer)
+	_, err := index.Download(t.Context(), t.TempDir(), interceptedPeer{client, func(io.Writer) { require.NoError(t, writer.Append(chain.AddBlock())) }}, nil)
+	require.Equal(t, apierror.NotFound, apierror.ReasonOf(err))
+}
+
 func TestDownloadCopiesOnlyMissingOrCorruptSegments(t *testing.T) {
 	chain, directory := newChain(), t.TempDir()
 	_, client := serveIndex(t, buildIndex(t, chain, t.TempDir(), index.Shard{}))
