@@ -7,19 +7,23 @@ liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`
 
 **Cause.** A watcher counted one message of the feed at a time, and each count waited for every index. Only a timeout, at 5 s, paused an index.
 
-**Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. The limit doubles until a merged count
-times out. That count is discarded and pauses no index, and for 30 s the limit stays below it. Another batch that times out is repeated in halves. Before, it was
-repeated whole, and could time out for ever.
+**Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. A merged count is sized to take the slowest
+index 1 s, or four times as long as an unmerged one. If an index that answers unmerged counts fails it, it is discarded, and pauses no index. Another batch that times out
+is repeated in halves. Before, it was repeated whole, and could time out for ever.
 
-**Failed attempts.** The first fix sized a count for the fastest index. It then timed out in an overloaded second one, which was paused although it alone had an event
-(`merged-count-pauses-honest-index`). It also shrank the limit whenever a count was slower, so a varying latency defeated it (`varying-latency-collapses-merge-limit`).
+**Failed attempts.**
+
+- Sizing for the fastest index. The count timed out in an overloaded second one, which was paused although it alone had an event (`merged-count-pauses-honest-index`).
+- Shrinking the limit whenever a count was slower. A varying latency defeated that (`varying-latency-collapses-merge-limit`).
+- Growing it until a timeout. Such counts occupied an overloaded index (`merged-count-blocks-series-counts`, `abandoned-merged-count-pauses-honest-index`), an earlier
+  error passed their claims (`merged-count-error-passes-false-claim`), and unrelated timeouts lowered the limit for good (`lost-responses-collapse-merge-ceiling`).
 
 **Rejected.** Skipping a slow index would lose the omissions that only it has. Concurrent counts would add load to an index that is slow from overload.
 
 **Tests.** `TestWatcherKeepsUpWith...` and `TestBatchThatTimesOutIsCountedInParts` fail without the fix. `TestMergedCount...` guard the merge itself.
 
 **Cost.** A merged count holds a watermark until all its claims are counted. Slow indexes still delay each claim, by about twice the sum of their latencies.
-An overloaded index loses 5 s to each timeout, under a quarter of its time in the test.
+An index that needs over 1.25 s for one message of the feed, in proportion to its claims, loses 5 s to a timeout about every 30 s.
 
 **Open.** An index that is too slow for the rate of claims still delays the others: `TestKnownIssueOverloadedIndexDelaysAllOthers`. The watcher cannot tell it from the only
 correct one. A fix needs a backlog for each index.

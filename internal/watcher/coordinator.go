@@ -136,7 +136,7 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 
 func (c *coordinator) completeTask(completed *task, result outcome) {
 	c.runningCounts[completed.kind]--
-	c.mergeLimits[completed.kind].recordCount(completed, result.countDuration)
+	c.mergeLimits[completed.kind].recordCount(completed, result)
 	isSettlement := completed.kind.isRefutation() && result.err == nil && !result.isComplete
 	if isSettlement {
 		c.endOutage()

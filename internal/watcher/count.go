@@ -114,7 +114,7 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 	return repeated
 }
 
-// findDisputes adds the claims with a surplus to result, and returns those that it could not check. A merged batch that times out
+// findDisputes adds the claims with a surplus to result, and returns those that it could not check. A merged batch that an index fails
 // has no result but its parts.
 func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
 	s.waitForSplitCounts(ctx, batch.claims)
@@ -134,8 +134,8 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
 		}
 	}
-	if result.countDuration = checker.countDuration; checker.isMerged && result.countDuration >= queryTimeout {
-		result.disputed, result.successors = nil, batch.parts // The index that timed out may be the only correct one.
+	if result.countDuration, result.isDiscarded = checker.countDuration, checker.hasFailedMerged; result.isDiscarded {
+		result.disputed, result.successors = nil, batch.parts // The index that failed may be the only correct one.
 		return nil, nil
 	}
 	s.countCheckedClaims(len(batch.claims) - len(unchecked))

@@ -43,6 +43,11 @@ type fakeIndex struct {
 	scopeLatency, requestLatency time.Duration
 	// drawLatency, unless nil, adds to requestLatency.
 	drawLatency func() time.Duration
+	drawMutex   sync.Mutex
+	// maxScopeCount, unless 0, is the largest count that does not fail. A negative one fails all.
+	maxScopeCount int
+	// largestScopeCount is the size of the largest count so far.
+	largestScopeCount atomic.Int64
 	// inventedHeight, unless 0, is the height of an event that the chain does not have.
 	inventedHeight atomic.Uint64
 	isSilent       atomic.Bool
@@ -64,13 +69,20 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 	}
 	latency := f.requestLatency + f.scopeLatency*time.Duration(len(scopes))
 	if f.drawLatency != nil {
+		f.drawMutex.Lock()
 		latency += f.drawLatency()
+		f.drawMutex.Unlock()
 	}
 	if latency > 0 {
 		_ = wait.Sleep(ctx, latency) // The next line checks ctx.
 	}
-	if ctx.Err() != nil {
-		copy(results, slices.Repeat([]index.CountResult{{Err: ctx.Err()}}, len(results)))
+	f.largestScopeCount.Store(max(f.largestScopeCount.Load(), int64(len(scopes))))
+	err := ctx.Err()
+	if f.maxScopeCount != 0 && len(scopes) > f.maxScopeCount {
+		err = apierror.New(apierror.Unavailable, "the count is too large")
+	}
+	if err != nil {
+		copy(results, slices.Repeat([]index.CountResult{{Err: err}}, len(results)))
 		return
 	}
 	for i, scope := range scopes {

@@ -47,6 +47,8 @@ type namedIndex struct {
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
+	// isDown reports that the index has failed a count that was not merged, and has answered none since.
+	isDown atomic.Bool
 	// failedComparison is the latest one that found no link from the index's checkpoint to the registry's, or nil.
 	failedComparison atomic.Pointer[chainComparison]
 	// firstFailureTime is the time of the first such failure since any comparison succeeded, or nil.
@@ -167,6 +169,8 @@ type checker struct {
 	comparison *chainComparison
 	// isMerged keeps a timeout, which the size of the batch may have caused, from pausing an index.
 	isMerged bool
+	// hasFailedMerged reports that an index failed a merged batch, but may count a smaller one.
+	hasFailedMerged bool
 	// countDuration is the time that the slowest index took for the batch.
 	countDuration time.Duration
 }
@@ -193,7 +197,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
-	c.countDuration = 0
+	c.countDuration, c.hasFailedMerged = 0, false
 	for i := range claims {
 		c.scopes[i] = claims[i].getScope(c.sourceID)
 		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
@@ -224,7 +228,17 @@ func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
 	defer cancel()
 	source.CountEvents(ctx, c.scopes, c.counts)
 	c.countDuration = max(c.countDuration, time.Since(startTime))
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(c.indexes) > 1 && !c.isMerged && !source.isPaused.Swap(true) {
+	hasTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
+	var lastErr error // A request that fails also fails every later scope.
+	if len(c.counts) > 0 {
+		lastErr = c.counts[len(c.counts)-1].Err
+	}
+	if hasFailed := lastErr != nil && apierror.ReasonOf(lastErr) != apierror.RangeNotCovered; c.isMerged && hasFailed {
+		c.hasFailedMerged = c.hasFailedMerged || hasTimedOut || !source.isDown.Load()
+	} else {
+		source.isDown.Store(hasFailed)
+	}
+	if hasTimedOut && len(c.indexes) > 1 && !c.isMerged && !source.isPaused.Swap(true) {
 		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
 	}
 }

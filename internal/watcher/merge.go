@@ -12,33 +12,46 @@ import (
 const (
 	// mergeDelay is how long a first count waits in its queue before it is merged with those behind it.
 	mergeDelay = 500 * time.Millisecond
-	// mergedCountDuration lets the limit more than double after a count that was faster, in proportion.
+	// A merged count is sized to take mergedCountDuration, or latencyFactor times as long as an unmerged one if that is more. So it grows
+	// while its time is mostly latency, but does not occupy an overloaded index for long.
 	mergedCountDuration = time.Second
+	latencyFactor       = 4
 	// mergeCeilingLifetime bounds the share of an overloaded index's time that is lost to timeouts.
 	mergeCeilingLifetime = 30 * time.Second
 	// maxMergedClaims is the size of a full message of the feed.
 	maxMergedClaims = 2048
 )
 
-// mergeLimit is the most claims of the next merged count. A count's time does not tell latency from the cost of its claims, so the
-// limit grows until a count times out.
+// mergeLimit is the most claims of the next merged count.
 type mergeLimit struct {
 	claimCount int
+	// unmergedDuration is the time of the latest count that was not merged.
+	unmergedDuration time.Duration
+	// claimDuration is the time for each claim of the latest count.
+	claimDuration time.Duration
 	// ceiling bounds claimCount until ceilingExpiry.
 	ceiling       int
 	ceilingExpiry time.Time
 }
 
-// recordCount takes the time of the slowest index. The count after a timeout is not merged, so that it can pause an index that hangs.
-func (l *mergeLimit) recordCount(completed *task, duration time.Duration) {
-	if duration >= queryTimeout {
-		if l.claimCount = 0; completed.parts != nil {
-			l.ceiling, l.ceilingExpiry = completed.claimCount/2, time.Now().Add(mergeCeilingLifetime)
-		}
+// recordCount ignores tasks that are no counts. The count after a discarded one is not merged, so that it can pause an index that hangs.
+func (l *mergeLimit) recordCount(completed *task, result outcome) {
+	if completed.kind > backupCount {
 		return
 	}
-	factor := max(2, float64(mergedCountDuration)/float64(max(duration, 1)))
-	if l.claimCount = max(l.claimCount, int(min(maxMergedClaims, factor*float64(completed.claimCount)))); time.Now().Before(l.ceilingExpiry) {
+	if result.isDiscarded || result.countDuration >= queryTimeout {
+		if isDueToSize := l.claimDuration*time.Duration(completed.claimCount) >= result.countDuration; result.isDiscarded && isDueToSize {
+			l.ceiling, l.ceilingExpiry = completed.claimCount/2, time.Now().Add(mergeCeilingLifetime)
+		}
+		l.claimCount = 0
+		return
+	}
+	if completed.parts == nil {
+		l.unmergedDuration = result.countDuration
+	}
+	l.claimDuration = max(result.countDuration/time.Duration(completed.claimCount), 1)
+	l.claimCount = int(min(maxMergedClaims, max(mergedCountDuration, latencyFactor*l.unmergedDuration)/l.claimDuration))
+	if time.Now().Before(l.ceilingExpiry) {
 		l.claimCount = min(l.claimCount, l.ceiling)
 	}
 }

@@ -2,7 +2,6 @@ package watcher_test
 
 import (
 	"math/rand/v2"
-	"sync"
 	"testing"
 	"time"
 
@@ -90,40 +89,74 @@ func TestMergedCountsKeepMostOfTheCapacityOfAnOverloadedIndex(t *testing.T) {
 	})
 }
 
-func TestMergedCountsDoNotPauseAnOverloadedIndexThatAloneHasAnEvent(t *testing.T) {
-	for _, hasKey := range []bool{true, false} {
-		runWithFixture(t, func(f *fixture) {
-			if f.index.missingHeight, f.addIndex().scopeLatency = 3, 150*time.Millisecond; !hasKey {
-				f.config.Key = nil
-			}
-			f.startWatcher()
-			const falseClaimCount = 30
-			for range falseClaimCount {
-				f.sealTrueClaims(9)
-				f.sealClaim(statusOpen, 3, 2)
-			}
-			time.Sleep(time.Minute)
-			require.Len(f, readLocked(f.registry, &f.registry.refuted), falseClaimCount)
+func TestMergedCountsDoNotBypassTheOnlyIndexThatHasAnEvent(t *testing.T) {
+	const falseClaimCount = 30
+	for name, second := range map[string]struct {
+		scopeLatency  time.Duration
+		maxScopeCount int
+	}{
+		"overloaded":             {150 * time.Millisecond, 0},
+		"merged counts time out": {2 * time.Second, 0},
+		"merged counts fail":     {150 * time.Millisecond, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				added := f.addIndex()
+				f.index.missingHeight, added.scopeLatency, added.maxScopeCount = 3, second.scopeLatency, second.maxScopeCount
+				f.startWatcher()
+				for range falseClaimCount {
+					f.sealTrueClaims(3)
+					f.sealClaim(statusOpen, 3, 2)
+					time.Sleep(50 * time.Millisecond)
+				}
+				time.Sleep(6 * time.Minute)
+				require.Len(f, readLocked(f.registry, &f.registry.refuted), falseClaimCount)
+			})
 		})
 	}
 }
 
-func TestWatcherKeepsUpWithAnIndexWhoseLatencyVaries(t *testing.T) {
-	const claimCount = 4000
+func TestMergedCountOccupiesAnOverloadedIndexForOneSecond(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		random, second := rand.New(rand.NewPCG(1, 2)), f.addIndex()
-		var mutex sync.Mutex
-		second.drawLatency = func() time.Duration {
-			mutex.Lock()
-			defer mutex.Unlock()
-			return time.Second + time.Duration(random.Int64N(int64(3*time.Second)))
-		}
-		f.config.Key = nil
+		f.index.scopeLatency = 100 * time.Millisecond
 		f.startWatcher()
-		f.sealTrueClaims(claimCount)
-		f.sealFalseClaims(1)
-		f.requireOutcome(0, claimCount+1)
+		f.sealTrueClaims(400)
+		require.EqualValues(f, 10, f.index.largestScopeCount.Load())
 	})
+}
+
+func TestWatcherKeepsUpWithAnUnsteadyIndex(t *testing.T) {
+	const claimCount = 4000
+	random, requestCount := rand.New(rand.NewPCG(1, 2)), 0
+	for _, test := range []struct {
+		name          string
+		drawLatency   func() time.Duration
+		maxScopeCount int
+	}{
+		{"varying latency", func() time.Duration { return time.Second + time.Duration(random.Int64N(int64(3*time.Second))) }, 0},
+		{"occasional timeouts", func() time.Duration {
+			if requestCount++; requestCount%10 == 0 {
+				return time.Minute
+			}
+			return time.Second
+		}, 0},
+		{"slow failures", func() time.Duration { return time.Second }, -1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				unsteady := f.index
+				if test.maxScopeCount != 0 {
+					unsteady = f.addIndex()
+				}
+				unsteady.drawLatency, unsteady.maxScopeCount, f.registry.assignedCount = test.drawLatency, test.maxScopeCount, claimCount
+				f.startWatcher()
+				for sealedCount := uint64(100); sealedCount <= claimCount; sealedCount += 100 {
+					f.sealTrueClaims(100)
+					require.Less(f, sealedCount-readLocked(f.registry, &f.registry.watermark), uint64(400), "20 s of claims")
+				}
+			})
+		})
+	}
 }
 
 // Expected to fail: a watcher with one correct, fast index refutes each false claim soon, whatever its other indexes do.
