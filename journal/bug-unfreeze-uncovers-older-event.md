@@ -14,4 +14,7 @@ Found by an independent tester, a model. Reproduction: `unfreeze-uncovers-older-
 
 **Failed attempt.** The first fix read every such body without yielding, so 1,500 large claims of a third party delayed other wallets' verdicts by 7 s
 (`partly-revoked-claims-block-verdicts`). The search now yields before each body, and reads equal ones once; see `TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody`.
-Claims with different members still add time to their own wallet's verdict.
+With different members, 3,000 of them still ended the stream of a whole book (`distinct-revoked-claims-end-follower`). So the search reads at most 16 bodies once it has an event.
+
+**Open.** Past those 16, the verdict can name an older event. Without any valid event, it reads every body, as it always has, and a stream waits for that.
+See `TestKnownIssueManyPartlyRevokedClaimsHideTheLatestEvent`.

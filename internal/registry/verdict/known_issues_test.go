@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -143,4 +144,35 @@ func TestKnownIssueVerdictAlternatesNearClaimDeadline(t *testing.T) {
 		require.Equal(t, expected, readLinearizably(t, lender.evaluator, lender.state, required, registrytest.Borrower).GetKind(), step)
 		lender.state.AdvanceClock(stepMs)
 	}
+}
+
+// Expected to fail: a verdict names the latest valid event, and reads a bounded number of bodies, whatever claims an unfreeze has partly revoked.
+func TestKnownIssueManyPartlyRevokedClaimsHideTheLatestEvent(t *testing.T) {
+	const claimCount = 20
+	state := registrytest.New(t)
+	for range claimCount + 2 {
+		state.AddBlocks(1, liquidation)
+	}
+	for height := range uint64(claimCount) {
+		var omitted []ledger.Position // All but the events at height and at the head.
+		for other := range uint64(claimCount + 1) {
+			if other != height {
+				omitted = append(omitted, ledger.Position{Height: other})
+			}
+		}
+		state.Seal(state.NewClaim(0, claimCount+1), omitted...)
+	}
+	state.Freeze()
+	state.Unfreeze(claimCount)
+	require.EqualValues(t, 15, getVerdict(t, state, verdict.Policy{}).GetEvent().GetPosition().GetHeight(), "the latest is at 19")
+
+	loadCount := 0
+	evaluator := verdict.NewEvaluator(func(ctx context.Context, body registry.Body) (claim.Members, error) {
+		loadCount++
+		return loadInlineMembers(ctx, body)
+	})
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: claimCount, TargetHeight: claimCount}
+	_, err := evaluator.Evaluate(t.Context(), state.View(), required, time.Now(), registrytest.Borrower)
+	require.NoError(t, err)
+	require.Equal(t, claimCount, loadCount)
 }
