@@ -10,6 +10,7 @@ A model found both races, by running `test/web` on oversubscribed cores. Both we
   `mousedown` reproduced the symptom. The failed run did not record the page, so that it had this cause is an inference. 147 clicks without that control lost none.
 - **Fix:** `clickButton` makes a trial click, which requires a visible, enabled, stable and uncovered button, and then presses Enter on it.
   With the verdict released at `keydown`, it passes. It still fails if an element covers the button.
+  A second model found that this misses a page that moves on `mousedown`, so the first test, which waits for the verdict, keeps the mouse.
 
 ## An element was replaced before it was measured
 

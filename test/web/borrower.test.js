@@ -18,15 +18,17 @@ test("an empty claim is reviewed before the wallet opens, reaches CLEAN and retu
   const { page, wallet } = await openPage(context);
   await waitForTextInView(page, "Connect wallet");
   await saveScreenshot(page, "borrower introduction");
-  await clickButton(page, "Connect wallet");
+  // This test waits for the verdict before its next click, so it can use the mouse.
+  const clickWithMouse = (name) => page.getByRole("button", { name }).click();
+  await clickWithMouse("Connect wallet");
   await waitForTextInView(page, "Verdict: UNKNOWN");
   await saveScreenshot(page, "borrower form");
-  await clickButton(page, "Review");
+  await clickWithMouse("Review");
   await waitForTextInView(page, "Sign and submit");
   const review = await page.getByRole("region", { name: "Review" }).innerText();
   assert.match(review, /Your balance\s+5,000 units\s+Bond\s+1,000 units\s+Window\s+1 s;.*Possible loss\s+1,000.*disclose: none/s);
   assert.equal(wallet.promptCount, 0);
-  await clickButton(page, "Sign and submit");
+  await clickWithMouse("Sign and submit");
   for (const text of [
     "Verdict: CLEAN",
     /through block [\d,]+, which is \d+ s old/,
