@@ -9,3 +9,5 @@
 - **Cost:** about six round trips until the window is full.
 - **Failed attempt:** comparing a wallet's whole time with the timeout. A covered wallet makes one call instead of three, so a resume grew the window
   until every call timed out (`bulk-resume-fails-on-slow-uplink`).
+- **Open:** a later tester saw 5 of 6 first runs of the same book fail, and resumes finish it (`bulk-claims-still-fail-on-slow-uplink`). The inferred cause is that quick wallets
+  grow the window while others starve, which `TestKnownIssueWindowGrowsWhileACallStarves` shows. The [fix for a book's verdicts](bug-book-fails-on-slow-uplink.md) was not tried here.
