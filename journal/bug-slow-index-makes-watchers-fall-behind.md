@@ -8,7 +8,7 @@ liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`
 **Cause.** A watcher counted one message of the feed at a time, and each count waited for every index. Only a timeout, at 5 s, paused an index.
 
 **Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. A merged count is sized to take the slowest
-index 1 s, or four times as long as an unmerged one. If an index that answers unmerged counts fails it, it is discarded, and pauses no index. Another batch that times out
+index 1 s, or four times its latency. If an index fails it, but counts a single claim, it is discarded, and pauses no index. Another batch that times out
 is repeated in halves. Before, it was repeated whole, and could time out for ever.
 
 **Failed attempts.**
@@ -17,6 +17,8 @@ is repeated in halves. Before, it was repeated whole, and could time out for eve
 - Shrinking the limit whenever a count was slower. A varying latency defeated that (`varying-latency-collapses-merge-limit`).
 - Growing it until a timeout. Such counts occupied an overloaded index (`merged-count-blocks-series-counts`, `abandoned-merged-count-pauses-honest-index`), an earlier
   error passed their claims (`merged-count-error-passes-false-claim`), and unrelated timeouts lowered the limit for good (`lost-responses-collapse-merge-ceiling`).
+- Trusting one unmerged count. A failed one exempted its index from all merged counts (`one-failed-count-exempts-merged-counts`), and a slow one inflated them (`slow-count-inflates-merged-count`).
+- Lowering the limit for 30 s after any error (`quick-errors-collapse-merge-ceiling`). Only a count that was sized beyond the timeout does that now.
 
 **Rejected.** Skipping a slow index would lose the omissions that only it has. Concurrent counts would add load to an index that is slow from overload.
 

@@ -41,7 +41,7 @@ type fakeIndex struct {
 	headHeight    atomic.Uint64
 	// scopeLatency is the time to count one scope, and requestLatency the further time of each count.
 	scopeLatency, requestLatency time.Duration
-	// drawLatency, unless nil, adds to requestLatency.
+	// drawLatency, unless nil, adds to requestLatency. A negative sum refuses the count.
 	drawLatency func() time.Duration
 	drawMutex   sync.Mutex
 	// maxScopeCount, unless 0, is the largest count that does not fail. A negative one fails all.
@@ -78,8 +78,8 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 	}
 	f.largestScopeCount.Store(max(f.largestScopeCount.Load(), int64(len(scopes))))
 	err := ctx.Err()
-	if f.maxScopeCount != 0 && len(scopes) > f.maxScopeCount {
-		err = apierror.New(apierror.Unavailable, "the count is too large")
+	if latency < 0 || f.maxScopeCount != 0 && len(scopes) > f.maxScopeCount {
+		err = apierror.New(apierror.Unavailable, "the count is refused")
 	}
 	if err != nil {
 		copy(results, slices.Repeat([]index.CountResult{{Err: err}}, len(results)))

@@ -47,8 +47,6 @@ type namedIndex struct {
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
-	// isDown reports that the index has failed a count that was not merged, and has answered none since.
-	isDown atomic.Bool
 	// failedComparison is the latest one that found no link from the index's checkpoint to the registry's, or nil.
 	failedComparison atomic.Pointer[chainComparison]
 	// firstFailureTime is the time of the first such failure since any comparison succeeded, or nil.
@@ -224,23 +222,30 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 
 func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	countCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	source.CountEvents(ctx, c.scopes, c.counts)
+	source.CountEvents(countCtx, c.scopes, c.counts)
 	c.countDuration = max(c.countDuration, time.Since(startTime))
-	hasTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
-	var lastErr error // A request that fails also fails every later scope.
-	if len(c.counts) > 0 {
-		lastErr = c.counts[len(c.counts)-1].Err
-	}
-	if hasFailed := lastErr != nil && apierror.ReasonOf(lastErr) != apierror.RangeNotCovered; c.isMerged && hasFailed {
-		c.hasFailedMerged = c.hasFailedMerged || hasTimedOut || !source.isDown.Load()
-	} else {
-		source.isDown.Store(hasFailed)
+	hasTimedOut := errors.Is(countCtx.Err(), context.DeadlineExceeded)
+	if c.isMerged && !c.hasFailedMerged {
+		failedIndex := slices.IndexFunc(c.counts, func(count index.CountResult) bool { return isIndexFailure(count.Err) })
+		c.hasFailedMerged = failedIndex >= 0 && (hasTimedOut || canCountScope(ctx, source, c.scopes[failedIndex]))
 	}
 	if hasTimedOut && len(c.indexes) > 1 && !c.isMerged && !source.isPaused.Swap(true) {
 		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
 	}
+}
+
+func isIndexFailure(err error) bool {
+	return err != nil && apierror.ReasonOf(err) != apierror.RangeNotCovered
+}
+
+// canCountScope tells an index that failed a batch for its size from one that is down.
+func canCountScope(ctx context.Context, source *namedIndex, scope claim.Scope) bool {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	_, err := index.CountScope(ctx, source, scope)
+	return !isIndexFailure(err)
 }
 
 // resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.

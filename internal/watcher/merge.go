@@ -12,7 +12,7 @@ import (
 const (
 	// mergeDelay is how long a first count waits in its queue before it is merged with those behind it.
 	mergeDelay = 500 * time.Millisecond
-	// A merged count is sized to take mergedCountDuration, or latencyFactor times as long as an unmerged one if that is more. So it grows
+	// A merged count is sized to take mergedCountDuration, or latencyFactor times the latency if that is more. So it grows
 	// while its time is mostly latency, but does not occupy an overloaded index for long.
 	mergedCountDuration = time.Second
 	latencyFactor       = 4
@@ -25,8 +25,8 @@ const (
 // mergeLimit is the most claims of the next merged count.
 type mergeLimit struct {
 	claimCount int
-	// unmergedDuration is the time of the latest count that was not merged.
-	unmergedDuration time.Duration
+	// latency is the least time of a count since the latest one that was not merged, including that one.
+	latency time.Duration
 	// claimDuration is the time for each claim of the latest count.
 	claimDuration time.Duration
 	// ceiling bounds claimCount until ceilingExpiry.
@@ -40,17 +40,17 @@ func (l *mergeLimit) recordCount(completed *task, result outcome) {
 		return
 	}
 	if result.isDiscarded || result.countDuration >= queryTimeout {
-		if isDueToSize := l.claimDuration*time.Duration(completed.claimCount) >= result.countDuration; result.isDiscarded && isDueToSize {
+		if isDueToSize := l.claimDuration*time.Duration(completed.claimCount) >= queryTimeout; result.isDiscarded && isDueToSize {
 			l.ceiling, l.ceilingExpiry = completed.claimCount/2, time.Now().Add(mergeCeilingLifetime)
 		}
 		l.claimCount = 0
 		return
 	}
-	if completed.parts == nil {
-		l.unmergedDuration = result.countDuration
+	if completed.parts == nil || result.countDuration < l.latency {
+		l.latency = result.countDuration
 	}
 	l.claimDuration = max(result.countDuration/time.Duration(completed.claimCount), 1)
-	l.claimCount = int(min(maxMergedClaims, max(mergedCountDuration, latencyFactor*l.unmergedDuration)/l.claimDuration))
+	l.claimCount = int(min(maxMergedClaims, max(mergedCountDuration, latencyFactor*l.latency)/l.claimDuration))
 	if time.Now().Before(l.ceilingExpiry) {
 		l.claimCount = min(l.claimCount, l.ceiling)
 	}

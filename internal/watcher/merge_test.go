@@ -99,8 +99,11 @@ func TestMergedCountsDoNotBypassTheOnlyIndexThatHasAnEvent(t *testing.T) {
 		"merged counts time out": {2 * time.Second, 0},
 		"merged counts fail":     {150 * time.Millisecond, 3},
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, hasKey := range []bool{true, false} {
 			runWithFixture(t, func(f *fixture) {
+				if !hasKey {
+					f.config.Key = nil
+				}
 				added := f.addIndex()
 				f.index.missingHeight, added.scopeLatency, added.maxScopeCount = 3, second.scopeLatency, second.maxScopeCount
 				f.startWatcher()
@@ -110,9 +113,9 @@ func TestMergedCountsDoNotBypassTheOnlyIndexThatHasAnEvent(t *testing.T) {
 					time.Sleep(50 * time.Millisecond)
 				}
 				time.Sleep(6 * time.Minute)
-				require.Len(f, readLocked(f.registry, &f.registry.refuted), falseClaimCount)
+				require.Len(f, readLocked(f.registry, &f.registry.refuted), falseClaimCount, "%s, with a key: %v", name, hasKey)
 			})
-		})
+		}
 	}
 }
 
@@ -122,6 +125,51 @@ func TestMergedCountOccupiesAnOverloadedIndexForOneSecond(t *testing.T) {
 		f.startWatcher()
 		f.sealTrueClaims(400)
 		require.EqualValues(f, 10, f.index.largestScopeCount.Load())
+	})
+}
+
+func TestOneSlowCountDoesNotInflateMergedCounts(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		delay := 4 * time.Second
+		f.index.scopeLatency, f.index.drawLatency = 100*time.Millisecond, func() time.Duration {
+			defer func() { delay = 0 }()
+			return delay
+		}
+		f.startWatcher()
+		f.sealTrueClaims(400)
+		require.Less(f, f.index.largestScopeCount.Load(), int64(20))
+	})
+}
+
+func TestWatcherKeepsUpWithAnIndexThatSometimesRefuses(t *testing.T) {
+	const claimCount = 2000
+	runWithFixture(t, func(f *fixture) {
+		requestCount := 0
+		f.index.drawLatency = func() time.Duration {
+			if requestCount++; requestCount%10 == 0 {
+				return -1
+			}
+			return time.Second
+		}
+		f.config.Key = nil
+		f.startWatcher()
+		f.sealTrueClaims(claimCount)
+		f.sealFalseClaims(1)
+		f.requireOutcome(0, claimCount+1)
+	})
+}
+
+func TestOneFailedCountDoesNotExemptAnIndexFromMergedCounts(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		second := f.addIndex()
+		f.index.missingHeight, second.requestLatency, second.maxScopeCount = 3, time.Second, 1
+		f.sealClaim(statusOpen, 1)
+		f.sealClaim(statusOpen, 1) // These two share a message, whose count fails.
+		f.startWatcher()
+		f.sealTrueClaims(5)
+		f.sealClaim(statusOpen, 3, 2)
+		time.Sleep(time.Minute)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), 1)
 	})
 }
 
