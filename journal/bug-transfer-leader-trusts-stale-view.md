@@ -6,7 +6,8 @@ Found by an independent tester, a model. Reproduction: `transfer-leader-trusts-s
 
 **Cause.** A follower that was 200 ms behind still took 2 for the leader, and did nothing.
 
-**Fix.** If the target already seems to be the leader, the replica first makes a linearizable read.
+**Fix.** Once the target seems to be the leader, the replica makes a linearizable read and looks again. The first fix did that only at the start,
+and missed a follower that was still replaying the target's earlier term (`transfer-leader-trusts-replayed-view`).
 
 **Test.** `TestHandoverDoesNotTrustAnUnconfirmedLeader` fails without the fix.
 
