@@ -6,15 +6,11 @@ Found by an independent tester, a model. Reproduction: `unfreeze-uncovers-older-
 
 **Cause.** A claim indexes only its last match. The members of partly revoked claims were searched only if the index had no valid event at all.
 
-**Fix.** They are searched whenever a later indexed event is revoked, from the height of the valid one, and the latest of all is named.
+**Open.** See `TestKnownIssueUnfreezeUncoversAnOlderEvent`.
 
-**Test.** `TestVerdictNamesTheLatestValidEventOfPartlyRevokedClaims` fails without the fix.
+**Failed attempt, undone.** Searching those claims whenever a later indexed event is revoked named the right event, but let a third party's claims delay others.
+1,500 large claims on one wallet delayed every verdict by 7 s (`partly-revoked-claims-block-verdicts`). With a yield before each body, 3,000 different ones ended the stream
+of a whole book (`distinct-revoked-claims-end-follower`). With at most 16 bodies for each wallet, 198 such wallets did (`revoked-claims-on-many-wallets-end-follower`).
+A fix also needs a stream to give up a slow search for an event, as it does one for coverage.
 
-**Cost.** Such a wallet's verdict reads those claims' bodies, and fails if no replica has one.
-
-**Failed attempt.** The first fix read every such body without yielding, so 1,500 large claims of a third party delayed other wallets' verdicts by 7 s
-(`partly-revoked-claims-block-verdicts`). The search now yields before each body, and reads equal ones once; see `TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody`.
-With different members, 3,000 of them still ended the stream of a whole book (`distinct-revoked-claims-end-follower`). So the search reads at most 16 bodies once it has an event.
-
-**Open.** Past those 16, the verdict can name an older event. Without any valid event, it reads every body, as it always has, and a stream waits for that.
-See `TestKnownIssueManyPartlyRevokedClaimsHideTheLatestEvent`.
+**Kept.** The search that runs if no valid event is indexed yields before each body, and reads equal ones once; see `TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody`.

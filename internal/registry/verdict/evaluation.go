@@ -123,17 +123,17 @@ func (e *evaluation) recordWork(unitCount int) error {
 	return e.yield()
 }
 
-// findEvent selects wallet in the reader, and returns its latest proven event that the policy matches, or nil.
+// findEvent selects wallet in the reader, and returns a proven event of it that the policy matches, or nil.
 func (e *evaluation) findEvent(ctx context.Context, wallet common.Address) (*registry.ProvenEvent, error) {
 	if err := e.recordWork(workPerYield / 16); err != nil {
 		return nil, err
 	}
 	e.reader.SelectWallet(wallet)
 	proven, hasRevokedMatch, err := e.reader.FindEvent(e.query, e.policy.FirstHeight)
-	if err != nil || !hasRevokedMatch {
+	if proven != nil || err != nil || !hasRevokedMatch {
 		return proven, err
 	}
-	return e.view.FindUnrevokedMember(wallet, e.policy.Filter, e.policy.FirstHeight, proven, func(body registry.Body) (claim.Members, error) {
+	return e.view.FindUnrevokedMember(wallet, e.policy.Filter, e.policy.FirstHeight, func(body registry.Body) (claim.Members, error) {
 		if err := e.yield(); err != nil {
 			return nil, err
 		}

@@ -1,7 +1,6 @@
 package verdict_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -146,33 +145,17 @@ func TestKnownIssueVerdictAlternatesNearClaimDeadline(t *testing.T) {
 	}
 }
 
-// Expected to fail: a verdict names the latest valid event, and reads a bounded number of bodies, whatever claims an unfreeze has partly revoked.
-func TestKnownIssueManyPartlyRevokedClaimsHideTheLatestEvent(t *testing.T) {
-	const claimCount = 20
+// Expected to fail: after an unfreeze, a verdict names the latest valid event, which is at height 2.
+func TestKnownIssueUnfreezeUncoversAnOlderEvent(t *testing.T) {
 	state := registrytest.New(t)
-	for range claimCount + 2 {
+	for range 4 {
 		state.AddBlocks(1, liquidation)
 	}
-	for height := range uint64(claimCount) {
-		var omitted []ledger.Position // All but the events at height and at the head.
-		for other := range uint64(claimCount + 1) {
-			if other != height {
-				omitted = append(omitted, ledger.Position{Height: other})
-			}
-		}
-		state.Seal(state.NewClaim(0, claimCount+1), omitted...)
-	}
+	state.Seal(state.NewClaim(0, 0))
+	state.Seal(state.NewClaim(0, 3))
 	state.Freeze()
-	state.Unfreeze(claimCount)
-	require.EqualValues(t, 15, getVerdict(t, state, verdict.Policy{}).GetEvent().GetPosition().GetHeight(), "the latest is at 19")
-
-	loadCount := 0
-	evaluator := verdict.NewEvaluator(func(ctx context.Context, body registry.Body) (claim.Members, error) {
-		loadCount++
-		return loadInlineMembers(ctx, body)
-	})
-	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: claimCount, TargetHeight: claimCount}
-	_, err := evaluator.Evaluate(t.Context(), state.View(), required, time.Now(), registrytest.Borrower)
-	require.NoError(t, err)
-	require.Equal(t, claimCount, loadCount)
+	state.Unfreeze(2)
+	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 2})
+	require.Equal(t, eventsFound, actual.GetKind())
+	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
 }

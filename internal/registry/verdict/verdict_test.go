@@ -119,41 +119,21 @@ func TestClaimOverAnotherContractIsNoCoverage(t *testing.T) {
 	require.Equal(t, state.NewFilter(other).ToProto(), actual.GetGaps()[0].GetTerms())
 }
 
-func TestVerdictNamesTheLatestValidEventOfPartlyRevokedClaims(t *testing.T) {
-	for name, ranges := range map[string][][2]uint64{
-		"after an indexed event": {{0, 0}, {0, 3}},
-		"before an indexed one":  {{0, 3}, {2, 2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			state := registrytest.New(t)
-			for range 4 {
-				state.AddBlocks(1, liquidation)
-			}
-			for i, heights := range ranges {
-				statement := state.NewClaim(heights[0], heights[1])
-				statement.Bond += uint64(i)
-				state.Seal(statement)
-			}
-			state.Freeze()
-			state.Unfreeze(2)
-			require.EqualValues(t, 2, getVerdict(t, state, verdict.Policy{TargetHeight: 2}).GetEvent().GetPosition().GetHeight())
-		})
-	}
-}
-
 func TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody(t *testing.T) {
 	const bodyCount, copyCount = 5, 4
 	state := registrytest.New(t)
-	for range bodyCount + 1 {
+	for range bodyCount {
 		state.AddBlocks(1, liquidation)
 	}
+	state.AddBlocks(1)
+	state.AddBlocks(1, liquidation)
 	for i := range uint64(bodyCount * copyCount) {
-		statement := state.NewClaim(i%bodyCount, bodyCount)
+		statement := state.NewClaim(i%bodyCount, bodyCount+1)
 		statement.Bond += i
 		state.Seal(statement)
 	}
 	state.Freeze()
-	state.Unfreeze(bodyCount - 1)
+	state.Unfreeze(bodyCount)
 	loadCount, hasYielded := 0, false
 	evaluator := verdict.NewEvaluator(func(ctx context.Context, body registry.Body) (claim.Members, error) {
 		require.True(t, hasYielded)
@@ -161,9 +141,10 @@ func TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody(t *testing.T) {
 		return loadInlineMembers(ctx, body)
 	})
 	ctx := verdict.WithYield(t.Context(), func() error { hasYielded = true; return nil })
-	verdicts, err := evaluator.Evaluate(ctx, state.View(), &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation)}, time.Now(), registrytest.Borrower)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: bodyCount, TargetHeight: bodyCount}
+	verdicts, err := evaluator.Evaluate(ctx, state.View(), required, time.Now(), registrytest.Borrower)
 	require.NoError(t, err)
-	require.EqualValues(t, bodyCount-1, verdicts[0].GetEvent().GetPosition().GetHeight())
+	require.Nil(t, verdicts[0].GetEvent())
 	require.Equal(t, bodyCount, loadCount)
 }
 
