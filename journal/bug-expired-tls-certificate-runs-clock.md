@@ -13,7 +13,7 @@ Found by an independent tester, a model. Reproduction: `expired-tls-certificate-
 **Tests.** `TestProbeFailsOnceTheCertificateHasExpired` and `TestProbeChecksTheExpiryOfTheChainAndOfItsAuthority` fail without the fix.
 
 **Cost.** Nothing becomes final while a majority's certificates are expired by their own wall clocks. That holds also if those clocks are wrong, if a proxy ignores the expiry,
-or if clients do not need the expired part of the chain.
+or if clients do not need the expired part of the chain (`unneeded-expired-certificate-stops-clock`).
 
 **Open.** A replica cannot know which authorities its clients trust, nor tell a certificate that is not yet valid from its own wall clock being behind, which it must survive.
 See `TestKnownIssueProbeAcceptsACertificateThatIsNotYetValid`.

@@ -97,6 +97,12 @@ func TestKnownIssueProbeAcceptsACertificateThatIsNotYetValid(t *testing.T) {
 	require.NoError(t, new(listenerProbe).checkNotExpired(tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}))
 }
 
+// Expected to fail: an expired cross-signed certificate that no client needs does not stop the challenge clock.
+func TestKnownIssueProbeRefusesAnUnneededExpiredCertificate(t *testing.T) {
+	valid, expired := &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}, &x509.Certificate{NotAfter: time.Now().Add(-time.Hour)}
+	require.Error(t, new(listenerProbe).checkNotExpired(tls.ConnectionState{PeerCertificates: []*x509.Certificate{valid, valid, expired}}))
+}
+
 func TestProbeFailsWhileARefutationWouldWaitForAWorker(t *testing.T) {
 	server := httptest.NewServer(nil)
 	defer server.Close()
