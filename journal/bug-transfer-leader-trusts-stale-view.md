@@ -6,8 +6,10 @@ Found by an independent tester, a model. Reproduction: `transfer-leader-trusts-s
 
 **Cause.** A follower that was 200 ms behind still took 2 for the leader, and did nothing.
 
-**Fix.** Once the target seems to be the leader, the replica makes a linearizable read and looks again. The first fix did that only at the start,
-and missed a follower that was still replaying the target's earlier term (`transfer-leader-trusts-replayed-view`).
+**Fix.** If the target already seems to be the leader, the replica first makes a linearizable read.
+
+**Failed attempt, undone.** A follower that is still replaying the target's earlier term reports it too (`transfer-leader-trusts-replayed-view`). Confirming after each handover fixed that,
+but a handover to a replica 190 ms away then caused over 20 elections (`handover-to-slow-replica-repeats-elections`). That case stays open, and has no test.
 
 **Test.** `TestHandoverDoesNotTrustAnUnconfirmedLeader` fails without the fix.
 

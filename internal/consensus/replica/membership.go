@@ -218,16 +218,12 @@ func (r *Replica) HandOverLeadership(ctx context.Context, id uint64) error {
 	if voters := r.GetStatus().Membership.GetVoters(); !slices.Contains(voters, id) {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not among the voters %v", id, voters)
 	}
-	isLeader := func(status Status) bool { return status.LeaderID == id }
-	for {
-		if err := r.waitForHandover(ctx, id, handoverTimeout, isLeader); err != nil {
-			return err
-		}
-		// This replica may not have heard of a later leader.
-		if _, err := r.WaitLinearizable(ctx); err != nil || isLeader(r.GetStatus()) {
+	if r.GetStatus().LeaderID == id { // This replica may not have heard of a later leader.
+		if _, err := r.WaitLinearizable(ctx); err != nil {
 			return err
 		}
 	}
+	return r.waitForHandover(ctx, id, handoverTimeout, func(status Status) bool { return status.LeaderID == id })
 }
 
 // ResignLeadership hands leadership to another voter if this replica has it. It returns within a second.
