@@ -134,7 +134,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
 		}
 	}
-	if result.countDuration, result.isDiscarded = checker.countDuration, checker.hasFailedMerged; result.isDiscarded {
+	if result.countDuration, result.failure = checker.countDuration, checker.failure; checker.isMerged && result.failure != noFailure {
 		result.disputed, result.successors = nil, batch.parts // The index that failed may be the only correct one.
 		return nil, nil
 	}

@@ -47,6 +47,8 @@ type namedIndex struct {
 	// refutation proves itself, but it no longer shows a claim complete.
 	isFaulty atomic.Bool
 	isPaused atomic.Bool
+	// isDown reports that the index has failed a count that was not merged, and has answered none since.
+	isDown atomic.Bool
 	// failedComparison is the latest one that found no link from the index's checkpoint to the registry's, or nil.
 	failedComparison atomic.Pointer[chainComparison]
 	// firstFailureTime is the time of the first such failure since any comparison succeeded, or nil.
@@ -167,8 +169,7 @@ type checker struct {
 	comparison *chainComparison
 	// isMerged keeps a timeout, which the size of the batch may have caused, from pausing an index.
 	isMerged bool
-	// hasFailedMerged reports that an index failed a merged batch, but may count a smaller one.
-	hasFailedMerged bool
+	failure  countFailure
 	// countDuration is the time that the slowest index took for the batch.
 	countDuration time.Duration
 }
@@ -195,7 +196,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	c.scopes, c.counts = resizeBuffer(c.scopes, len(claims)), resizeBuffer(c.counts, len(claims))
 	c.results = resizeBuffer(c.results, len(claims))
 	clear(c.results)
-	c.countDuration, c.hasFailedMerged = 0, false
+	c.countDuration, c.failure = 0, noFailure
 	for i := range claims {
 		c.scopes[i] = claims[i].getScope(c.sourceID)
 		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
@@ -222,30 +223,25 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 
 func (c *checker) countEvents(ctx context.Context, source *namedIndex) {
 	startTime := time.Now()
-	countCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	source.CountEvents(countCtx, c.scopes, c.counts)
-	c.countDuration = max(c.countDuration, time.Since(startTime))
-	hasTimedOut := errors.Is(countCtx.Err(), context.DeadlineExceeded)
-	if c.isMerged && !c.hasFailedMerged {
-		failedIndex := slices.IndexFunc(c.counts, func(count index.CountResult) bool { return isIndexFailure(count.Err) })
-		c.hasFailedMerged = failedIndex >= 0 && (hasTimedOut || canCountScope(ctx, source, c.scopes[failedIndex]))
-	}
-	if hasTimedOut && len(c.indexes) > 1 && !c.isMerged && !source.isPaused.Swap(true) {
-		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
-	}
-}
-
-func isIndexFailure(err error) bool {
-	return err != nil && apierror.ReasonOf(err) != apierror.RangeNotCovered
-}
-
-// canCountScope tells an index that failed a batch for its size from one that is down.
-func canCountScope(ctx context.Context, source *namedIndex, scope claim.Scope) bool {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	_, err := index.CountScope(ctx, source, scope)
-	return !isIndexFailure(err)
+	source.CountEvents(ctx, c.scopes, c.counts)
+	duration := time.Since(startTime)
+	hasFailed := slices.ContainsFunc(c.counts, func(count index.CountResult) bool {
+		return count.Err != nil && apierror.ReasonOf(count.Err) != apierror.RangeNotCovered
+	})
+	c.countDuration = max(c.countDuration, duration)
+	if hasFailed && duration >= minSlowFailureDuration {
+		c.failure = slowFailure
+	} else if hasFailed && c.isMerged && !source.isDown.Load() {
+		c.failure = max(c.failure, quickFailure)
+	}
+	if !hasFailed || !c.isMerged {
+		source.isDown.Store(hasFailed)
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(c.indexes) > 1 && !c.isMerged && !source.isPaused.Swap(true) {
+		time.AfterFunc(timedOutIndexPause, func() { source.isPaused.Store(false) })
+	}
 }
 
 // resizeBuffer returns length elements with unspecified values, in the memory of buffer if they fit.

@@ -18,8 +18,21 @@ const (
 	latencyFactor       = 4
 	// mergeCeilingLifetime bounds the share of an overloaded index's time that is lost to timeouts.
 	mergeCeilingLifetime = 30 * time.Second
+	// minSlowFailureDuration exceeds the time in which an index that is down refuses a count.
+	minSlowFailureDuration = 500 * time.Millisecond
 	// maxMergedClaims is the size of a full message of the feed.
 	maxMergedClaims = 2048
+)
+
+// countFailure is a failure of an index that the size of a merged count may cause, so that such a count must be discarded.
+type countFailure int
+
+const (
+	noFailure countFailure = iota
+	// quickFailure is the refusal of a merged count by an index that answered its latest unmerged one.
+	quickFailure
+	// slowFailure is any failure after minSlowFailureDuration, also of an unmerged count.
+	slowFailure
 )
 
 // mergeLimit is the most claims of the next merged count.
@@ -34,13 +47,14 @@ type mergeLimit struct {
 	ceilingExpiry time.Time
 }
 
-// recordCount ignores tasks that are no counts. The count after a discarded one is not merged, so that it can pause an index that hangs.
+// recordCount ignores tasks that are no counts. The count after a failure is not merged, so that it can pause an index that hangs.
 func (l *mergeLimit) recordCount(completed *task, result outcome) {
 	if completed.kind > backupCount {
 		return
 	}
-	if result.isDiscarded || result.countDuration >= queryTimeout {
-		if isDueToSize := l.claimDuration*time.Duration(completed.claimCount) >= queryTimeout; result.isDiscarded && isDueToSize {
+	if result.failure != noFailure {
+		isDueToSize := result.failure == slowFailure && l.claimDuration*time.Duration(completed.claimCount) >= result.countDuration
+		if isDueToSize && completed.parts != nil {
 			l.ceiling, l.ceilingExpiry = completed.claimCount/2, time.Now().Add(mergeCeilingLifetime)
 		}
 		l.claimCount = 0

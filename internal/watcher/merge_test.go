@@ -188,7 +188,7 @@ func TestWatcherKeepsUpWithAnUnsteadyIndex(t *testing.T) {
 			}
 			return time.Second
 		}, 0},
-		{"slow failures", func() time.Duration { return time.Second }, -1},
+		{"quick failures", func() time.Duration { return 150 * time.Millisecond }, -1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
@@ -209,14 +209,20 @@ func TestWatcherKeepsUpWithAnUnsteadyIndex(t *testing.T) {
 
 // Expected to fail: a watcher with one correct, fast index refutes each false claim soon, whatever its other indexes do.
 func TestKnownIssueOverloadedIndexDelaysAllOthers(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.addIndex().scopeLatency = 150 * time.Millisecond
-		f.startWatcher()
-		f.sealTrueClaims(1200)
-		f.sealFalseClaims(1)
-		time.Sleep(time.Minute)
-		require.Empty(f, readLocked(f.registry, &f.registry.refuted))
-	})
+	for _, failsSlowly := range []bool{false, true} {
+		runWithFixture(t, func(f *fixture) {
+			if second := f.addIndex(); failsSlowly {
+				second.requestLatency, second.maxScopeCount = time.Second, -1
+			} else {
+				second.scopeLatency = 150 * time.Millisecond
+			}
+			f.startWatcher()
+			f.sealTrueClaims(1200)
+			f.sealFalseClaims(1)
+			time.Sleep(time.Minute)
+			require.Empty(f, readLocked(f.registry, &f.registry.refuted))
+		})
+	}
 }
 
 func TestIndexThatHangsDuringMergedCountsIsPaused(t *testing.T) {

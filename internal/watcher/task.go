@@ -88,8 +88,7 @@ type outcome struct {
 	successors []*task
 	// countDuration is the time of the slowest index in a count.
 	countDuration time.Duration
-	// isDiscarded reports that an index failed a merged count, whose parts are the successors.
-	isDiscarded bool
+	failure       countFailure
 	// disputed has the claims with a surplus, and settled those that were settled before an index could count them.
 	disputed, settled []sealedClaim
 	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.
