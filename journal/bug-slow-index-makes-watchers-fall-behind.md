@@ -8,7 +8,7 @@ liquidated wallet `CLEAN`. With designated watchers, every verdict was `PENDING`
 **Cause.** A watcher counted one message of the feed at a time, and each count waited for every index. Only a timeout, at 5 s, paused an index.
 
 **Fix.** Counts that have waited for 500 ms are merged, up to 2,048 claims, so the latency is paid once for all of them. A merged count is sized to take the slowest
-index 1 s, or four times its latency. If an index fails it, it is discarded and pauses no index, unless that is down and refuses it at once. Another batch that times out
+index 1 s, or four times its latency. If an index fails it, it is discarded and pauses no index, unless that is down and refuses it at once. Another batch that fails slowly
 is repeated in halves. Before, it was repeated whole, and could time out for ever.
 
 **Failed attempts.**
@@ -21,6 +21,7 @@ is repeated in halves. Before, it was repeated whole, and could time out for eve
 - Lowering the limit for 30 s after any error (`quick-errors-collapse-merge-ceiling`). Only a slow failure that the size explains does that now.
 - Probing the index with one claim after it failed a merged count. The probe could wait behind that count, or reach only a dead shard (`probe-waits-behind-abandoned-count`,
   `dead-shard-exempts-live-shard`, `probe-doubles-delay-of-dead-index`, `failed-merged-count-repeats-without-end`).
+- Halving a repeated batch only after the watcher's own timeout. A backlog that was merged during an outage then never passed a proxy's shorter one (`restart-leaves-oversized-repeated-count`).
 
 **Rejected.** Skipping a slow index would lose the omissions that only it has. Concurrent counts would add load to an index that is slow from overload.
 

@@ -67,7 +67,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			remaining = append(remaining, sealed)
 		}
 	}
-	result.successors = s.newRepeatedCountTasks(ctx, batch, remaining, result.countDuration >= queryTimeout)
+	result.successors = s.newRepeatedCountTasks(ctx, batch, remaining, result.failure == slowFailure)
 	return result
 }
 
@@ -86,13 +86,13 @@ func (s *sweeper) deleteRevokedClaims(ctx context.Context, claims []sealedClaim)
 	})
 }
 
-// newRepeatedCountTasks halves the claims after a timeout, because the same batch might never end in time.
-func (s *sweeper) newRepeatedCountTasks(ctx context.Context, previous *task, claims []sealedClaim, hasTimedOut bool) (repeated []*task) {
+// newRepeatedCountTasks halves the claims after a slow failure, which may be a proxy's timeout, because the same batch might never end in time.
+func (s *sweeper) newRepeatedCountTasks(ctx context.Context, previous *task, claims []sealedClaim, hasFailedSlowly bool) (repeated []*task) {
 	if previous.kind == settledWork {
 		claims = s.deleteRevokedClaims(ctx, claims)
 	}
 	partLength := len(claims)
-	if hasTimedOut {
+	if hasFailedSlowly {
 		partLength = (partLength + 1) / 2
 	}
 	for part := range slices.Chunk(claims, max(1, partLength)) {

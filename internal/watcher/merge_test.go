@@ -237,6 +237,16 @@ func TestIndexThatHangsDuringMergedCountsIsPaused(t *testing.T) {
 	})
 }
 
+func TestBatchThatFailsSlowlyIsCountedInParts(t *testing.T) {
+	const claimCount = 20
+	runWithFixture(t, func(f *fixture) {
+		f.index.requestLatency, f.index.maxScopeCount = time.Second, claimCount/2
+		f.sealTrueClaims(claimCount)
+		f.startWatcher()
+		f.requireOutcome(claimCount)
+	})
+}
+
 func TestBatchThatTimesOutIsCountedInParts(t *testing.T) {
 	const claimCount = 100
 	runWithFixture(t, func(f *fixture) {
