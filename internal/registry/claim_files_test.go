@@ -51,8 +51,9 @@ func requireIndexedClaims(t *testing.T, view *registry.View) {
 		result, _, err := view.GetStoredResult(common.HexToHash(sealed.GetClaimId()))
 		require.NoError(t, err)
 		require.Equal(t, registry.Result{Sequence: sequence, CommitIndex: registry.CommitIndex(sealed.GetSealIndex())}, result)
-		subject := sealed.GetClaim().GetScope().GetSubject()
-		sequencesBySubject[subject] = append(sequencesBySubject[subject], uint64(sequence))
+		if subject := sealed.GetClaim().GetScope().GetSubject(); subject != "" {
+			sequencesBySubject[subject] = append(sequencesBySubject[subject], uint64(sequence))
+		}
 	}
 	for subject, expected := range sequencesBySubject {
 		for _, isNewestFirst := range []bool{false, true} {
@@ -123,14 +124,18 @@ func TestStateOfEachReleaseSurvivesItsUpgradeAndGainsClaims(t *testing.T) {
 			fs, stopRecording := recordPowerLosses(released, 1, 1)
 			state := registrytest.New(t, useFS(fs), useGenesis)
 			releasedHash := hashState(t, state)
-			require.EqualValues(t, 3, state.View().LastSequence())
+			releasedCount := registry.Sequence(3)
+			if filepath.Base(directory) >= "v0.5.0" {
+				releasedCount += 2 // A conditional seal and a series claim.
+			}
+			require.Equal(t, releasedCount, state.View().LastSequence())
 
 			first, err := state.View().GetClaim(1)
 			require.NoError(t, err)
 			template, err := claim.FromProto(first.GetClaim())
 			require.NoError(t, err)
 			state.Append(state.BuildSealEntries(&template, 10, func(statement *claim.Claim) { statement.MemberCount = 2 })...)
-			require.EqualValues(t, 13, state.View().LastSequence())
+			require.Equal(t, releasedCount+10, state.View().LastSequence())
 			require.NoError(t, state.Store.Sync())
 			for _, crashed := range stopRecording() {
 				require.Contains(t, []common.Hash{releasedHash, hashState(t, state)}, hashState(t, registrytest.New(t, useFS(crashed), useGenesis)))

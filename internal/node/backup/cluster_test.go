@@ -108,6 +108,14 @@ func (c *testCluster) getClaim(sequence uint64) *bcrv1.SealedClaim {
 	return response.GetClaim()
 }
 
+// waitForAttestorEpoch waits until a checkpoint of attestorEpoch is committed.
+func (c *testCluster) waitForAttestorEpoch(attestorEpoch uint64) {
+	require.Eventually(c.t, func() bool {
+		state, _ := c.registry.GetRegistry(c.t.Context(), &bcrv1.GetRegistryRequest{})
+		return state.GetCheckpoint().GetAttestorEpoch() == attestorEpoch
+	}, time.Minute, 25*time.Millisecond)
+}
+
 // initializeSuccessor stops the cluster, and returns the configuration of a new one with the same addresses and
 // the same funded key.
 func (c *testCluster) initializeSuccessor() devnet.Config {
@@ -195,10 +203,7 @@ func TestFrozenRestoreReplacesLostAttestorKeys(t *testing.T) {
 	require.True(t, state.GetFrozen())
 	restored.runAsOperator(new(bcrv1.UnfreezeResponse), "cluster", "unfreeze", "--epoch=2", "--threshold=1",
 		fmt.Sprint("--last-good-height=", state.GetCheckpoint().GetHeight()), strings.TrimSpace(string(publicKey)))
-	require.Eventually(t, func() bool {
-		state, _ := restored.registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-		return state.GetCheckpoint().GetAttestorEpoch() == 2
-	}, time.Minute, 25*time.Millisecond)
+	restored.waitForAttestorEpoch(2)
 
 	restored.populateRegistry()
 	require.Equal(t, bcrv1.ClaimStatus_CLAIM_STATUS_OPEN, restored.getClaim(2).GetStatus())
