@@ -6,4 +6,9 @@ Found by an independent tester, a model, by reading the API.
 
 **Cause.** The call reads the replica's headers, and not its state.
 
-**Open.** No fix was tried. See `TestKnownIssueBlockTimesHaveNoCommitIndex`.
+**Fix.** The response has the applied index. The header table learns of an unfreeze after the state does, so the bare index would have tagged
+revoked timestamps with a position after their revocation. The call therefore fails with `HEADERS_MISSING` while the two differ in their number of unfreezes.
+
+**Rejected.** A linearizable read: it would cost a round of heartbeats, and the explorer could no longer date claims without a quorum.
+
+**Tests.** `TestGetBlockTimesConvertsBetweenHeightsAndTimes`, `TestEveryRegistryResponseHasACommitIndex`.

@@ -245,6 +245,7 @@ func TestGetBlockTimesConvertsBetweenHeightsAndTimes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []uint64{timestamp}, response.GetTimestamps())
 		require.Equal(t, expectedHeight, response.FoundHeight)
+		require.GreaterOrEqual(t, response.GetCommitIndex(), sealed.GetCommitIndex())
 	}
 	for _, heightCount := range []int{0, 257} {
 		_, err = registry.GetBlockTimes(ctx, &bcrv1.GetBlockTimesRequest{Heights: make([]uint64, heightCount)})

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -25,7 +26,13 @@ func (s *Server) GetBlockTimes(ctx context.Context, request *bcrv1.GetBlockTimes
 	if err != nil {
 		return nil, err
 	}
-	response := &bcrv1.GetBlockTimesResponse{Timestamps: make([]uint64, len(heights))}
+	commitIndex, err := readLocal(s, func(view *registry.View) (registry.CommitIndex, error) {
+		return view.CommitIndex(), headers.CheckUnfreezeCount(len(view.LastGoodHeights()))
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &bcrv1.GetBlockTimesResponse{CommitIndex: uint64(commitIndex), Timestamps: make([]uint64, len(heights))}
 	for i, height := range heights {
 		if response.Timestamps[i], err = headers.GetTimestamp(height); err != nil {
 			return nil, err

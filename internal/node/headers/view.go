@@ -41,6 +41,15 @@ func (v *View) GetTimestamp(height uint64) (uint64, error) {
 	return found.getTimestamp(), err
 }
 
+// CheckUnfreezeCount fails with apierror.HeadersMissing unless v reflects exactly unfreezeCount unfreezes. The table learns of
+// an unfreeze shortly after the state, and until then holds revoked headers.
+func (v *View) CheckUnfreezeCount(unfreezeCount int) error {
+	if len(v.lastGoodHeights) != unfreezeCount {
+		return apierror.New(apierror.HeadersMissing, "the header table reflects %d unfreezes; expected %d", len(v.lastGoodHeights), unfreezeCount)
+	}
+	return nil
+}
+
 func (v *View) getEntry(height uint64) (entry, error) {
 	var found [1]entry
 	if err := v.getEntries([]uint64{height}, found[:]); err != nil {

@@ -1924,7 +1924,9 @@ type GetBlockTimesResponse struct {
 	// Unix seconds, in request order.
 	Timestamps []uint64 `protobuf:"varint,1,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
 	// The first block at or after search_timestamp. Absent if that is above all of heights.
-	FoundHeight   *uint64 `protobuf:"varint,2,opt,name=found_height,json=foundHeight,proto3,oneof" json:"found_height,omitempty"`
+	FoundHeight *uint64 `protobuf:"varint,2,opt,name=found_height,json=foundHeight,proto3,oneof" json:"found_height,omitempty"`
+	// The replica's applied index. The read is never linearizable, because only an unfreeze changes an attested header.
+	CommitIndex   uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +1971,13 @@ func (x *GetBlockTimesResponse) GetTimestamps() []uint64 {
 func (x *GetBlockTimesResponse) GetFoundHeight() uint64 {
 	if x != nil && x.FoundHeight != nil {
 		return *x.FoundHeight
+	}
+	return 0
+}
+
+func (x *GetBlockTimesResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -4855,12 +4864,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14GetBlockTimesRequest\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12.\n" +
 	"\x10search_timestamp\x18\x02 \x01(\x04H\x00R\x0fsearchTimestamp\x88\x01\x01B\x13\n" +
-	"\x11_search_timestamp\"p\n" +
+	"\x11_search_timestamp\"\x93\x01\n" +
 	"\x15GetBlockTimesResponse\x12\x1e\n" +
 	"\n" +
 	"timestamps\x18\x01 \x03(\x04R\n" +
 	"timestamps\x12&\n" +
-	"\ffound_height\x18\x02 \x01(\x04H\x00R\vfoundHeight\x88\x01\x01B\x0f\n" +
+	"\ffound_height\x18\x02 \x01(\x04H\x00R\vfoundHeight\x88\x01\x01\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndexB\x0f\n" +
 	"\r_found_height\"\xac\x01\n" +
 	"\x0fGetClaimRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
