@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
+	"github.com/wuyan-lending/bcr/internal/base/urllist"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -35,6 +36,8 @@ type Source struct {
 	// URL is empty unless NewSources created the client. Name identifies the source without the secrets of its URL.
 	URL, Name string
 	health    *sourceHealth
+	// guard is shared by the results of one call of NewSources, and is otherwise nil.
+	guard *urllist.Guard
 }
 
 // sourceHealth is what a SourceSet remembers of one source.
@@ -93,7 +96,7 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 	if err != nil {
 		return nil, err
 	}
-	var sources []bcrv1connect.SourceServiceClient
+	var sources []Source
 	for _, url := range urls {
 		parsed, err := genesis.ParseURL(url)
 		if err != nil {
@@ -105,7 +108,13 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 		}
 		sources = append(sources, source)
 	}
-	return sources, nil
+	var clients []bcrv1connect.SourceServiceClient
+	guard := newSourceGuard(sources)
+	for _, source := range sources {
+		source.guard = guard
+		clients = append(clients, source)
+	}
+	return clients, nil
 }
 
 // SourceSet is a SourceServiceClient over several untrusted sources of one ledger. It prefers the first, uses the next
@@ -158,6 +167,9 @@ func CallSources[Result any](
 ) (result Result, _ Source, _ error) {
 	if len(set.sources) == 0 {
 		return result, Source{}, apierror.New(apierror.Unavailable, "no source is configured")
+	}
+	if err := set.CheckURLs(ctx); err != nil {
+		return result, Source{}, err
 	}
 	if set.slots != nil {
 		set.slots <- struct{}{} // The calls that hold the slots end with the same context.
