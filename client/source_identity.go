@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/wuyan-lending/bcr/internal/base/urllist"
+	"github.com/wuyan-lending/bcr/internal/urllist"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 

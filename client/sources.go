@@ -13,7 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
-	"github.com/wuyan-lending/bcr/internal/base/urllist"
+	"github.com/wuyan-lending/bcr/internal/urllist"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )

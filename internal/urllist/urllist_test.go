@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/base/urllist"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/urllist"
 )
 
 func newServer(name string, delay time.Duration, identity urllist.Identity) urllist.Server {
