@@ -12,7 +12,6 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
-	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -23,8 +22,8 @@ import (
 var walletReasons = []apierror.Reason{apierror.InvalidScope, apierror.MembersMismatch, apierror.TooManyMembers, apierror.BondOutOfRange}
 
 // readWallets returns the distinct wallets of the book in ascending order, in which replicas read them fastest.
-func (f *submitFlags) readWallets(command *cobra.Command) (wallets []common.Address, invalidCount uint64, err error) {
-	entries, err := readTextInput(command, f.walletsPath, func(input io.Reader) ([]book.Entry, error) { return book.Read(input, f.columns) })
+func (f *submitFlags) readWallets(command *cobra.Command, registry *client.Client) (wallets []common.Address, invalidCount uint64, err error) {
+	entries, err := readBook(command, registry, f.walletsPath, f.columns)
 	for _, entry := range entries {
 		if entry.Err != nil {
 			invalidCount++
@@ -37,8 +36,10 @@ func (f *submitFlags) readWallets(command *cobra.Command) (wallets []common.Addr
 	return slices.Compact(wallets), invalidCount, err
 }
 
-func (f *submitFlags) claimBook(command *cobra.Command, account *client.Account, source bcrv1connect.SourceServiceClient, history client.History) error {
-	wallets, invalidCount, err := f.readWallets(command)
+func (f *submitFlags) claimBook(
+	command *cobra.Command, registry *client.Client, account *client.Account, source bcrv1connect.SourceServiceClient, history client.History,
+) error {
+	wallets, invalidCount, err := f.readWallets(command, registry)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 	history.DefersRenewal = f.walletsPath != "" && history.ThroughHeight == nil
 	history.ThroughHeight = &throughHeight
 	if f.walletsPath != "" {
-		return f.claimBook(command, account, source, history)
+		return f.claimBook(command, registry, account, source, history)
 	}
 	seals, err := account.ClaimHistory(command.Context(), source, history)
 	var claimIDs []string

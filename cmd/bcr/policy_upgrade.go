@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -84,7 +83,7 @@ func (f *policyUpgradeFlags) upgradePolicy(command *cobra.Command, arguments []s
 	defer registry.Close()
 	var entries []book.Entry
 	if f.walletsPath != "" {
-		if entries, err = readTextInput(command, f.walletsPath, func(input io.Reader) ([]book.Entry, error) { return book.Read(input, f.columns) }); err != nil {
+		if entries, err = readBook(command, registry, f.walletsPath, f.columns); err != nil {
 			return err
 		}
 	}

@@ -109,8 +109,19 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 	return requireClean(response.GetVerdict().GetKind())
 }
 
+// readBook reads the book at path, whose chain prefixes must name the chain of registry.
+func readBook(command *cobra.Command, registry *client.Client, path string, columns book.Columns) ([]book.Entry, error) {
+	state, err := registry.GetRegistry(command.Context(), &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return readTextInput(command, path, func(input io.Reader) ([]book.Entry, error) {
+		return book.Read(input, columns, state.GetSource().GetChainId())
+	})
+}
+
 func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy) error {
-	entries, err := readTextInput(command, f.walletsPath, func(input io.Reader) ([]book.Entry, error) { return book.Read(input, f.columns) })
+	entries, err := readBook(command, registry, f.walletsPath, f.columns)
 	if err != nil {
 		return err
 	}

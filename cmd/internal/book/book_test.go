@@ -26,11 +26,12 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// addressExpander turns $1, $2 and $3 into the addresses whose first byte is 1, 2 and 3.
-var addressExpander = strings.NewReplacer("$1", common.Address{1}.Hex(), "$2", common.Address{2}.Hex(), "$3", common.Address{3}.Hex())
+// addressExpander turns $1, $2 and $3 into the addresses whose first byte is 1, 2 and 3, $digits into the 40 digits of $1, and $pad into 24 zeros.
+var addressExpander = strings.NewReplacer("$1", common.Address{1}.Hex(), "$2", common.Address{2}.Hex(), "$3", common.Address{3}.Hex(),
+	"$digits", common.Address{1}.Hex()[2:], "$pad", strings.Repeat("0", 24), "$hash", "0x"+strings.Repeat("9f", 32))
 
 func readBook(content, column string, keptColumns ...string) ([]book.Entry, error) {
-	return book.Read(strings.NewReader(addressExpander.Replace(content)), book.Columns{Wallet: column, Kept: keptColumns})
+	return book.Read(strings.NewReader(addressExpander.Replace(content)), book.Columns{Wallet: column, Kept: keptColumns}, 1)
 }
 
 func TestReadFindsTheWalletOfEveryRow(t *testing.T) {
@@ -59,6 +60,16 @@ func TestReadFindsTheWalletOfEveryRow(t *testing.T) {
 		"borrower's name":          {"Borrower,ETH Address\nBob,$1\n", "", "2:1"},
 		"header word in a row":     {"Loan,Wallet,Role\nA,n/a,Borrower\nB,$1,Borrower\n", "", "2:0 3:1"},
 		"repeated header":          {"Wallet\nTBD\nWallet\n$1\n", "", "2:0 3:0 4:1"},
+		"padded to 32 bytes":       {"id;borrower\n1;0x$pad$digits\n", "", "2:1"},
+		"chain prefixes":           {"1|eth:$1\n2|EIP155:1:$2\n", "", "1:1 2:2"},
+		"prefixes of other chains": {"base:$1\neip155:10:$1\nmatic:$1\neip155:$1\n:$1\n$2\n", "", "1:0 2:0 3:0 4:0 5:0 6:2"},
+		"text formulas":            {"Loan;Wallet\n=\"007\";=\"$1\"\n\"=\"\"8\"\"\";\"=\"\"$2\"\"\"\n", "", "2:1 3:2"},
+		"equals sign in quotes":    {"\"a=\",$1\n\"b=\"\"\",$2\n", "", "1:1 2:2"},
+		"bytea":                    {"1\t\\x$digits\n2\t\\x$pad$digits\n", "", "1:1 2:1"},
+		"hash as wallet":           {"Wallet\n$hash\n0x$digits$pad\n", "", "2:0 3:0"},
+		"beside a hash":            {"Name,Konto\n$hash,$1\n", "", "2:1"},
+		"beside known roles":       {"Loan ID,Pool address,Wallet,collateralAsset\n$2,$3,$1,$3\n", "", "2:1"},
+		"name beside a wallet":     {"Borrower,Address,Wallet\nBob,1 Main St,$1\n", "", "2:1"},
 		"rows without a wallet":    {"id,wallet\n1,n/a\n2\n3,$1\n4,1.2E+47\n", "", "2:0 3:0 4:1 5:0"},
 	} {
 		entries, err := readBook(test.content, test.column)
@@ -106,12 +117,52 @@ func TestAmbiguousOrMalformedBookIsAnError(t *testing.T) {
 		{"Wallet,Note\n$1,\"\n$2,\"\n", "Wallet", "line 2: a quoted cell"},
 		{"$1 $2\nWallet\n$3\n", "", "line 1 has an address"},
 		{strings.Repeat("1,n/a,$3\n", 1100) + "2,$1,$3\n", "", "line 1101: columns 2"},
+		{"borrower,on_behalf_of\n$2,$1\n", "", `columns 1 ("borrower"), 2 ("on_behalf_of") can all hold addresses; choose one with --column`},
+		{"Borrower,Collateral owner\n$2,$1\n", "", "--column"},
+		{"Debtor,Token\nn/a,$3\n", "", `column 2 ("Token") names a role other than the borrower`},
+		{"Backup,Guarantor\n$2,$3\n", "", "--column"},
+		{"address,borrower\n$3,n/a\n", "", "--column"},
 		{"wallet,wallet\n$1,$2\n", "wallet", "have the same header"},
 		{"PK\x03\x04\x14\x00", "", "save its sheet as CSV"},
 		{"$1,\"note\n$2,note\n", "", "record on line 1"},
 	} {
 		_, err := readBook(test.content, test.column)
-		require.ErrorContains(t, err, test.expected)
+		require.ErrorContains(t, err, test.expected, "%.100q", test.content)
+	}
+}
+
+func TestAddressInAnyNotationPreventsTheChoiceOfAnotherColumn(t *testing.T) {
+	for _, notation := range []string{
+		"0x$pad$digits", "0x$digits$pad", "$pad$digits", "0x$pad$digits$pad$digits", "$digits", `\x$digits`, `="$1"`, "eth:$1", "eip155:1:$1", "matic:$1",
+		"https://etherscan.io/address/$1", "paid by $1", "0x0100…0000", "eth:0x01…00", "0x0100 0000 0000", "bob.eth", "5.70899E+45",
+		"5708990770823839524233143877797980545530986496", "AQAAAAAAAA+AAAAAAAA/AAAAAAA=", "TJRabPrwbZy45sbavfcjinPJC18kjpRTv8", "XE7338O073KYGTWWZN0F2WZ0R8PX5ZPPZS",
+	} {
+		for _, header := range []string{"address,borrower", "address,user", "Wallet,Borrower", "Borrower,Debtor", "Konto,Schuldner"} {
+			_, err := readBook(header+"\n$3,"+notation+"\n", "")
+			require.ErrorContains(t, err, "choose one with --column", "%s above %s", header, notation)
+			_, err = readBook(header+"\n"+strings.Repeat("$3,n/a\n", 1100)+"$3,"+notation+"\n", "")
+			require.ErrorContains(t, err, "choose one with --column", "%s far above %s", header, notation)
+		}
+	}
+}
+
+func TestChainPrefixMustNameTheChainOfTheRegistry(t *testing.T) {
+	content := addressExpander.Replace("base:$1\neip155:8453:$1\neth:$1\n")
+	entries, err := book.Read(strings.NewReader(content), book.Columns{}, 8453)
+	require.NoError(t, err)
+	require.Equal(t, []common.Address{{1}, {1}, {}}, []common.Address{entries[0].Wallet, entries[1].Wallet, entries[2].Wallet})
+	require.ErrorContains(t, entries[2].Err, `the prefix "eth" does not name the registry's chain, eip155:8453`)
+}
+
+func BenchmarkRead(b *testing.B) {
+	var content bytes.Buffer
+	content.WriteString("Loan,Name,Wallet,Principal,Date\n")
+	for i := range int64(2_000_000) {
+		fmt.Fprintf(&content, "L-%d,Customer %d,0x%040x,2500.00,2027-01-09\n", i, i, i)
+	}
+	for b.Loop() {
+		_, err := book.Read(bytes.NewReader(content.Bytes()), book.Columns{}, 1)
+		require.NoError(b, err)
 	}
 }
 
@@ -124,10 +175,11 @@ func TestHeaderDecidesAboveManyBlankWallets(t *testing.T) {
 }
 
 func TestLineEndingsDoNotDependOnReadBoundaries(t *testing.T) {
-	content := addressExpander.Replace("Wallet\r\n$1\r$2\r\n\r\n$3")
-	entries, err := book.Read(iotest.OneByteReader(strings.NewReader(content)), book.Columns{})
+	content := addressExpander.Replace("Wallet\r\n$1\r=\"$2\"\r\n\r\n$3")
+	entries, err := book.Read(iotest.OneByteReader(strings.NewReader(content)), book.Columns{}, 1)
 	require.NoError(t, err)
 	require.Len(t, entries, 3)
+	require.Equal(t, common.Address{2}, entries[1].Wallet)
 	require.Equal(t, 5, entries[2].Line)
 }
 

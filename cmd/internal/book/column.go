@@ -12,52 +12,45 @@ const (
 	// qualifierWords and addressWords are the words of a header that names the borrower's own wallet.
 	qualifierWords = `eth|ethereum|evm|customer|client|applicant|user|owner|public|id|of`
 	addressWords   = `wallets?|borrower['’]?s?|address(es)?|addr|accounts?`
-	otherRoleWords = `surety|co.?signer|co.?borrower|lender|creditor|liquidator|referrer`
+	// otherPartyWords and objectWords name the known roles other than the borrower.
+	otherPartyWords = `surety|co.?signer|co.?borrower|lender|creditor|liquidator|referrer`
+	objectWords     = `token|asset|collateral|debt|reserve|pool|market|protocol|contract|loan|transaction|tx|hash|signature|iban`
+	wordSeparator   = `[\pZ\s_():*-]*`
 )
 
 var (
-	// hexCellPattern also matches a damaged address, so that its row is reported and not taken for a header.
-	hexCellPattern = regexp.MustCompile(`^(0[xX]\S{0,50}|[[:xdigit:]]{36,44})$`)
-	// addressPattern matches an address anywhere in a text, but not a longer hash.
-	addressPattern = regexp.MustCompile(`0[xX][[:xdigit:]]{40}([[:^xdigit:]]|$)`)
 	// addressHeaderPattern matches "Wallet", "borrower_address" and "Address (ETH)", but not "Guarantor wallet" or "Address (token)".
-	addressHeaderPattern = compileHeaderPattern(addressWords)
-	// otherRoleHeaderPattern matches "Guarantor" and "Wallet (co-signer)", but not "Guaranteed party".
-	otherRoleHeaderPattern = compileHeaderPattern(`(guarantor|` + otherRoleWords + `)['’]?s?`)
-	annotationPattern      = regexp.MustCompile(`\(.*\)`)
-	borrowerWordPattern    = regexp.MustCompile(`(?i)borrower`)
-	walletWordPattern      = regexp.MustCompile(`(?i)wallet`)
-	// preferredHeaderPattern selects one of several columns whose headers match addressHeaderPattern.
-	preferredHeaderPattern = regexp.MustCompile(`(?i)wallet|borrower`)
+	addressHeaderPattern = compileHeaderPattern(addressWords, qualifierWords+"|"+addressWords)
+	// otherPartyHeaderPattern matches "Guarantor" and "Wallet (co-signer)", but not "Guaranteed party".
+	otherPartyHeaderPattern = compileHeaderPattern(`(guarantor|`+otherPartyWords+`)['’]?s?`, qualifierWords+"|"+addressWords)
+	// objectHeaderPattern matches "Loan ID" and "Collateral token address", but not "Collateral owner" or "Loan wallet".
+	objectHeaderPattern = compileHeaderPattern(objectWords, objectWords+`|id|address|addr`)
+	// specificHeaderPattern matches those of addressHeaderPattern that cannot be above names or account numbers.
+	specificHeaderPattern = regexp.MustCompile(`(?i)wallet|\pL.*addr|addr.*(eth|evm)`)
+	annotationPattern     = regexp.MustCompile(`\(.*\)`)
+	walletWordPattern     = regexp.MustCompile(`(?i)wallet`)
 	// blankHeaderPattern matches the header of a column that can be the wallets' even if it is blank.
-	blankHeaderPattern = regexp.MustCompile(`(?i)^(customer|client|applicant|user|owner|debtor|obligor)$`)
-	// otherRolePattern matches the header of a column that only --column selects.
-	otherRolePattern = regexp.MustCompile(`(?i)guarant|` + otherRoleWords)
+	blankHeaderPattern = regexp.MustCompile(`(?i)borrower|^(customer|client|applicant|user|owner|debtor|obligor)$`)
+	// otherPartyPattern matches the header of a column that only --column selects.
+	otherPartyPattern = regexp.MustCompile(`(?i)guarant|` + otherPartyWords)
 	// otherHeaderPattern matches the usual headers of a book's other columns.
 	otherHeaderPattern = regexp.MustCompile(`(?i)^(loan.?)?(loan|id|name|amount|principal|date)$`)
 	placeholderPattern = regexp.MustCompile(`(?i)^(n/?a|tbd|none|null|pending|unknown|missing|[?-]+)$`)
 	numberPattern      = regexp.MustCompile(`^\PL*\d\PL*$`)
 )
 
-// compileHeaderPattern matches a header that has one of requiredWords, and otherwise only qualifierWords and addressWords.
-func compileHeaderPattern(requiredWords string) *regexp.Regexp {
-	const separator = `[\pZ\s_():*-]*`
-	return regexp.MustCompile(fmt.Sprintf(`(?i)^((%[1]s)%[3]s)*(%[2]s)(%[3]s(%[1]s))*%[3]s$`, qualifierWords+"|"+addressWords, requiredWords, separator))
+// compileHeaderPattern matches a header that has one of requiredWords, and otherwise only optionalWords.
+func compileHeaderPattern(requiredWords, optionalWords string) *regexp.Regexp {
+	return regexp.MustCompile(fmt.Sprintf(`(?i)^((%[1]s)%[3]s)*(%[2]s)(%[3]s(%[1]s))*%[3]s$`, optionalWords, requiredWords, wordSeparator))
+}
+
+func namesOtherRole(header string) bool {
+	return otherPartyHeaderPattern.MatchString(header) || objectHeaderPattern.MatchString(header)
 }
 
 // namesAddress also accepts a header with any text in parentheses, which may or may not be that of the borrower's wallet.
 func namesAddress(header string) bool {
 	return addressHeaderPattern.MatchString(header) || addressHeaderPattern.MatchString(annotationPattern.ReplaceAllString(header, ""))
-}
-
-// mentionsWallet also accepts an address within other text.
-func mentionsWallet(cell string) bool {
-	return isWalletLike(cell) || addressPattern.MatchString(cell)
-}
-
-// isWalletLike reports whether a cell holds an address, possibly damaged, or an ENS name.
-func isWalletLike(cell string) bool {
-	return strings.EqualFold(cell[max(0, len(cell)-len(".eth")):], ".eth") || hexCellPattern.MatchString(cell)
 }
 
 // layout locates the wallets in a file.
@@ -69,8 +62,8 @@ type layout struct {
 	walletColumn int
 	// widthReference is the row that sets the expected number of cells: the header, or else the first row with a wallet.
 	widthReference row
-	// hasOtherRole is set if a header names a role other than the borrower.
-	hasOtherRole bool
+	// hasOtherParty is set if a header names a party other than the borrower.
+	hasOtherParty bool
 	// isInferred is set without --column. A wallet outside walletColumn and ignoredColumns then makes the file ambiguous.
 	isInferred     bool
 	ignoredColumns []int
@@ -84,12 +77,12 @@ func detectLayout(sample []row, column string) (result layout, err error) {
 	}
 	if headerIndex >= 0 {
 		result.header, result.firstRow = sample[headerIndex], headerIndex+1
-		result.widthReference, result.hasOtherRole = result.header, result.header.countCells(otherRolePattern.MatchString) > 0
+		result.widthReference, result.hasOtherParty = result.header, result.header.countCells(otherPartyPattern.MatchString) > 0
 	} else if index := countPreambleRows(sample); index < len(sample) {
 		result.widthReference = sample[index]
 	}
 	for _, r := range sample[:result.firstRow] {
-		if r.countCells(addressPattern.MatchString) > 0 {
+		if r.countCells(mayHoldAddress) > 0 {
 			return result, fmt.Errorf("line %d has an address, but is not below the header on line %d; move or delete the address", r.line, result.header.line)
 		}
 	}
@@ -124,7 +117,8 @@ func (l *layout) findColumn(name string) (int, error) {
 	}
 }
 
-// chooseWalletColumn follows the header if it names the wallets' column, and otherwise requires that only one column can be meant.
+// chooseWalletColumn requires that exactly one column can be meant. Cells add a column to the candidates, but never take one out:
+// only headers do, by naming another role or by being more specific.
 func (l *layout) chooseWalletColumn(rows []row) error {
 	columnCount := len(l.header.cells)
 	for _, r := range rows {
@@ -133,46 +127,45 @@ func (l *layout) chooseWalletColumn(rows []row) error {
 	hasWallet, hasText := make([]bool, columnCount), make([]bool, columnCount)
 	for _, r := range rows {
 		for column := range r.cells {
-			hasWallet[column] = hasWallet[column] || isWalletLike(r.getCell(column))
+			hasWallet[column] = hasWallet[column] || mayHoldAddress(r.getCell(column))
 			hasText[column] = hasText[column] || r.getCell(column) != ""
 		}
 	}
-	// A column such as "Borrower" or "Account" that has text but no wallets holds labels, unless no other is named.
-	var preferred, named, labelled, unnamed []int
+	isSpecific := func(header string) bool {
+		return addressHeaderPattern.MatchString(header) && specificHeaderPattern.MatchString(header)
+	}
+	hasSpecificHeader := l.header.countCells(isSpecific) > 0
+	var candidates []int
 	for column := range columnCount {
+		if l.firstRow > 0 && column >= len(l.header.cells) && len(candidates) > 0 {
+			break // checkRow refuses an address in a row that is wider than the header, and names the line.
+		}
 		header := l.header.getCell(column)
-		switch isNamed := addressHeaderPattern.MatchString(header); {
-		case isNamed && hasText[column] && !hasWallet[column] && !walletWordPattern.MatchString(header):
-			labelled = append(labelled, column)
-		case isNamed && preferredHeaderPattern.MatchString(header):
-			preferred = append(preferred, column)
-		case isNamed:
-			named = append(named, column)
-		case hasWallet[column], walletWordPattern.MatchString(header), namesAddress(header),
-			!hasText[column] && (blankHeaderPattern.MatchString(header) || borrowerWordPattern.MatchString(header)),
-			l.firstRow == 0 && !hasText[column] && column > 0 && hasText[column-1] && slices.Contains(hasText[column:], true):
-			unnamed = append(unnamed, column)
+		isBlankCandidate := !hasText[column] && (blankHeaderPattern.MatchString(header) ||
+			l.firstRow == 0 && column > 0 && hasText[column-1] && slices.Contains(hasText[column:], true))
+		mayBeMeant := namesAddress(header) || walletWordPattern.MatchString(header) || isBlankCandidate
+		if !namesOtherRole(header) && (hasWallet[column] || isSpecific(header) || mayBeMeant && !hasSpecificHeader) {
+			candidates = append(candidates, column)
 		}
 	}
-	for _, candidates := range [][]int{preferred, named, labelled, unnamed} {
-		if len(candidates) > 1 {
-			return l.newAmbiguityError(candidates...)
-		}
-		if len(candidates) == 1 {
-			l.walletColumn = candidates[0]
-			return nil
-		}
+	switch {
+	case len(candidates) > 1:
+		return l.newAmbiguityError(candidates...)
+	case len(candidates) == 1:
+		l.walletColumn = candidates[0]
+		return nil
+	case slices.Contains(hasWallet, true):
+		column := slices.Index(hasWallet, true)
+		return newRoleError(column, l.header.getCell(column))
+	default:
+		return fmt.Errorf("no cell of the first %d rows holds an address, and no column has the header \"Wallet\"", sampleRowCount)
 	}
-	return fmt.Errorf("no cell of the first %d rows holds an address, and no column has the header \"Wallet\"", sampleRowCount)
 }
 
-// listIgnoredColumns returns the columns whose addresses are not the borrower's according to the header: either theirs
-// names another role, or that of walletColumn names the borrower and theirs names no borrower, wallet or plain address.
+// listIgnoredColumns returns the columns whose header names another role, if that of walletColumn names the borrower's wallet.
 func (l *layout) listIgnoredColumns() (columns []int) {
-	namesBorrower := borrowerWordPattern.MatchString(l.header.getCell(l.walletColumn))
 	for column := range l.header.cells {
-		header := l.header.getCell(column)
-		if otherRoleHeaderPattern.MatchString(header) || namesBorrower && header != "" && !preferredHeaderPattern.MatchString(header) && !addressHeaderPattern.MatchString(header) {
+		if namesOtherRole(l.header.getCell(column)) && addressHeaderPattern.MatchString(l.header.getCell(l.walletColumn)) {
 			columns = append(columns, column)
 		}
 	}
@@ -187,12 +180,16 @@ func (l *layout) checkRole(headerRows []row) error {
 		for column > 0 && r.getCell(column) == "" {
 			column--
 		}
-		isTitle := r.line != l.header.line && column == 0 && r.countCells(isFilled) == 1 && !otherRoleHeaderPattern.MatchString(r.getCell(0))
-		if !isTitle && otherRolePattern.MatchString(r.getCell(column)) {
-			return fmt.Errorf("column %d (%.40q) names a role other than the borrower; choose a column with --column", l.walletColumn+1, r.getCell(column))
+		isTitle := r.line != l.header.line && column == 0 && r.countCells(isFilled) == 1 && !otherPartyHeaderPattern.MatchString(r.getCell(0))
+		if !isTitle && otherPartyPattern.MatchString(r.getCell(column)) {
+			return newRoleError(l.walletColumn, r.getCell(column))
 		}
 	}
 	return nil
+}
+
+func newRoleError(column int, header string) error {
+	return fmt.Errorf("column %d (%.40q) names a role other than the borrower; choose a column with --column", column+1, header)
 }
 
 func isFilled(cell string) bool { return cell != "" }
@@ -240,7 +237,7 @@ func hasLabels(r, next row) bool {
 	if r.countCells(otherHeaderPattern.MatchString) > 0 {
 		return r.countCells(numberPattern.MatchString) == 0
 	}
-	isAboveData := next.countCells(isWalletLike) > 1
+	isAboveData := next.countCells(isWalletLike) > 1 || r.countCells(namesOtherRole) > 0
 	for column := range r.cells {
 		isAboveData = isAboveData || (r.getCell(column) != "" && numberPattern.MatchString(next.getCell(column)))
 	}

@@ -3,35 +3,23 @@
 package book
 
 import (
-	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/text/transform"
-
-	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 )
 
 const (
 	maxRowCount = 10_000_000
 	maxFileSize = 2 << 30
-	// The delimiter is chosen from the first sampleSize bytes, and the column from the first sampleRowCount rows.
-	sampleSize     = 1 << 20
+	// The column is chosen from the first sampleRowCount rows.
 	sampleRowCount = 1000
 )
-
-// delimiterPattern matches a cell that holds an address, and captures the delimiters around it.
-var delimiterPattern = regexp.MustCompile(`(?m)(?:^|([,;\t|]))[\pZ"']*0[xX][[:xdigit:]]{40}[\pZ"']*(?:([,;\t|])|$)`)
-
-// workbookSignatures start a ZIP archive (.xlsx, .ods, .numbers) and a compound file (.xls).
-var workbookSignatures = []string{"PK\x03\x04", "\xd0\xcf\x11\xe0"}
 
 // Columns selects columns of a book, each by its header or 1-based number.
 type Columns struct {
@@ -57,11 +45,16 @@ type row struct {
 	cells []string
 }
 
+// getCell returns the text of a cell without its padding, and without a text formula around it.
 func (r row) getCell(column int) string {
 	if column >= len(r.cells) {
 		return ""
 	}
-	return strings.TrimFunc(r.cells[column], isPadding)
+	cell := strings.TrimFunc(r.cells[column], isPadding)
+	if formula, isText := strings.CutPrefix(cell, `="`); isText && strings.HasSuffix(formula, `"`) {
+		return strings.TrimFunc(formula[:len(formula)-1], isPadding)
+	}
+	return cell
 }
 
 func (r row) countCells(isMatch func(cell string) bool) (count int) {
@@ -83,9 +76,9 @@ func (r row) findCells(text string) (columns []int) {
 	return columns
 }
 
-func (r row) toEntry(walletColumn int, keptColumns []int) Entry {
+func (r row) toEntry(walletColumn int, keptColumns []int, chainID uint64) Entry {
 	entry := Entry{Line: r.line, KeptCells: make([]string, len(keptColumns))}
-	entry.Wallet, entry.Err = hexfield.ParseAddress("wallet", r.getCell(walletColumn))
+	entry.Wallet, entry.Err = parseWallet(r.getCell(walletColumn), chainID)
 	for i, column := range keptColumns {
 		if column < len(r.cells) {
 			entry.KeptCells[i] = strings.Clone(r.cells[column]) // A cell shares the memory of its whole row.
@@ -94,8 +87,8 @@ func (r row) toEntry(walletColumn int, keptColumns []int) Entry {
 	return entry
 }
 
-// Read returns an entry for every row of a UTF-8 CSV that is below the header and not blank.
-func Read(input io.Reader, columns Columns) ([]Entry, error) {
+// Read returns an entry for every row of a UTF-8 CSV that is below the header and not blank. chainID is that of the registry.
+func Read(input io.Reader, columns Columns, chainID uint64) ([]Entry, error) {
 	limited := &io.LimitedReader{R: input, N: maxFileSize + 1}
 	reader, err := newCSVReader(limited)
 	if err != nil {
@@ -127,7 +120,7 @@ func Read(input io.Reader, columns Columns) ([]Entry, error) {
 			if err := layout.checkRow(row); err != nil {
 				return nil, err
 			}
-			chunk[i] = row.toEntry(layout.walletColumn, keptColumns)
+			chunk[i] = row.toEntry(layout.walletColumn, keptColumns, chainID)
 		}
 		chunks, entryCount = append(chunks, chunk), entryCount+len(chunk)
 		rows, err = readRows(reader)
@@ -145,42 +138,6 @@ func Read(input io.Reader, columns Columns) ([]Entry, error) {
 		return nil, errors.New("the file has no rows below its header")
 	}
 	return slices.Concat(chunks...), nil
-}
-
-// newCSVReader takes as delimiter the character next to the first address.
-func newCSVReader(input io.Reader) (*csv.Reader, error) {
-	buffered := bufio.NewReaderSize(transform.NewReader(input, new(lineEndingNormalizer)), sampleSize)
-	sample, _ := buffered.Peek(sampleSize) // The CSV reader returns a read error again.
-	if slices.Contains(workbookSignatures, string(sample[:min(len(sample), 4)])) {
-		return nil, errors.New("the file is a workbook such as .xlsx, or an archive: save its sheet as CSV, and pass that file")
-	}
-	reader := csv.NewReader(buffered)
-	if match := delimiterPattern.FindSubmatch(sample); match != nil {
-		reader.Comma = rune(slices.Concat(match[1], match[2], []byte{','})[0])
-	}
-	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, reader.Comma != '\t'
-	return reader, nil
-}
-
-// lineEndingNormalizer converts CRLF, and the CR of Excel's "CSV (Macintosh)" format, to LF.
-type lineEndingNormalizer struct{ previous byte }
-
-func (n *lineEndingNormalizer) Reset() { n.previous = 0 }
-
-func (n *lineEndingNormalizer) Transform(output, input []byte, _ bool) (writtenCount, readCount int, _ error) {
-	for i, character := range input {
-		if writtenCount == len(output) {
-			return writtenCount, i, transform.ErrShortDst
-		}
-		if output[writtenCount] = character; character == '\r' {
-			output[writtenCount] = '\n'
-		}
-		if character != '\n' || n.previous != '\r' {
-			writtenCount++
-		}
-		n.previous = character
-	}
-	return writtenCount, len(input), nil
 }
 
 // readRows returns the next sampleRowCount rows that are not blank, or fewer at the end of the file.

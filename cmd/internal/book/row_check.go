@@ -13,10 +13,10 @@ func (l *layout) checkRow(r row) error {
 			r.line, len(r.cells), l.widthReference.line, len(l.widthReference.cells))
 	}
 	for column, cell := range r.cells {
-		if column == l.walletColumn || !mentionsWallet(r.getCell(column)) {
+		if column == l.walletColumn || !mayHoldAddress(r.getCell(column)) {
 			continue
 		}
-		if strings.Contains(cell, "\n") && strings.ContainsAny(cell, ",;\t|") && delimiterPattern.MatchString(cell) {
+		if enclosesRows(cell) {
 			return fmt.Errorf("line %d: a quoted cell in column %d spans lines that look like rows with a wallet; check its quotation marks", r.line, column+1)
 		}
 		if l.isInferred && !slices.Contains(l.ignoredColumns, column) {
@@ -26,17 +26,26 @@ func (l *layout) checkRow(r row) error {
 	return nil
 }
 
+// enclosesRows reports whether cell has several lines, of which one could be a row with a wallet.
+func enclosesRows(cell string) bool {
+	if !strings.Contains(cell, "\n") || !strings.ContainsAny(cell, delimiters) {
+		return false
+	}
+	_, hasWallet := findDelimiter(cell)
+	return hasWallet
+}
+
 // isMisaligned reports whether an extra or missing delimiter may have moved another address into walletColumn.
 func (l *layout) isMisaligned(r row) bool {
 	width := len(l.widthReference.cells)
 	switch {
 	case len(r.cells) == width || !isWalletLike(r.getCell(l.walletColumn)):
 		return false
-	case r.countCells(mentionsWallet) > 1:
+	case r.countCells(mayHoldAddress) > 1:
 		return width > 0
 	case len(r.cells) < width || len(l.header.cells) == 0:
 		return false
 	default:
-		return l.hasOtherRole || row{cells: r.cells[width:]}.countCells(isFilled) > 0
+		return l.hasOtherParty || row{cells: r.cells[width:]}.countCells(isFilled) > 0
 	}
 }
