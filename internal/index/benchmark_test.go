@@ -380,17 +380,12 @@ func BenchmarkTailLatency(b *testing.B) {
 	}
 }
 
-// BenchmarkSharedCheck counts each message several times, as the backup watchers of one process do.
-func BenchmarkSharedCheck(b *testing.B) {
-	const watcherCount, messageLength = 50, 1024
+// BenchmarkBackupCheck counts the standard mix as one backup watcher does, after enough empty claims for a scan of the owners.
+func BenchmarkBackupCheck(b *testing.B) {
 	generator := newScopeGenerator(b)
-	scopes := generator.drawScopes(16*messageLength, (*scopeGenerator).drawStandardScope)
-	checkScopes(b, generator.reader, scopes, 0)
-	measureChecks(b, watcherCount*len(scopes), func() {
-		for message := range slices.Chunk(scopes, messageLength) {
-			for range watcherCount {
-				checkScopes(b, generator.reader, message, 200*time.Millisecond)
-			}
-		}
-	})
+	scopes := generator.drawScopes(warmScopeCount, (*scopeGenerator).drawStandardScope)
+	for range 64 {
+		checkScopes(b, generator.reader, scopes, time.Minute)
+	}
+	measureChecks(b, len(scopes), func() { checkScopes(b, generator.reader, scopes, time.Minute) })
 }

@@ -189,13 +189,19 @@ func (r *Reader) describeSegments() (coverage Coverage) {
 	return coverage
 }
 
-type verificationAgeKey struct{}
+type sharingKey struct{}
 
 // WithSharedVerification lets the counts of a local index under ctx rely on checksums that other such counts verified up
-// to maxAge ago, so they can miss more recent damage. It is for many watchers of one process that count the same claims,
-// and never for a count that a watermark or a bond rests on. See journal/index-verification.md for what it gains.
+// to maxAge ago, so they can miss more recent damage. It is never for a count that a watermark or a bond rests on. See
+// journal/watcher-cost.md for what it gains.
 func WithSharedVerification(ctx context.Context, maxAge time.Duration) context.Context {
-	return context.WithValue(ctx, verificationAgeKey{}, maxAge)
+	return context.WithValue(ctx, sharingKey{}, search.Sharing{MaxVerificationAge: maxAge})
+}
+
+// WithSharedCounts lets the counts of a local index under ctx reuse recent ones of equal scopes, which stay exact. It is for a
+// server that many watchers ask about the same claims, and only costs time if scopes do not repeat.
+func WithSharedCounts(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sharingKey{}, search.Sharing{SharesCounts: true})
 }
 
 // CountEvents implements Index. It does not allocate for a filter that it has seen recently. All counts of one call have
@@ -208,12 +214,12 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	maxVerificationAge, _ := ctx.Value(verificationAgeKey{}).(time.Duration)
-	r.countStages(scopes, results, maxVerificationAge)
+	sharing, _ := ctx.Value(sharingKey{}).(search.Sharing)
+	r.countStages(scopes, results, sharing)
 	if !isRefreshed && slices.ContainsFunc(results[:len(scopes)], func(result CountResult) bool { return result.Err != nil }) {
 		countedCheckpoint := r.mappedCheckpoint
 		if refreshErr = r.refreshDuringQuery(); !isSameCheckpoint(countedCheckpoint, r.mappedCheckpoint) {
-			r.countStages(scopes, results, maxVerificationAge)
+			r.countStages(scopes, results, sharing)
 		}
 	}
 	// Each failed scope is retried alone, so a corrupt page fails only the scopes that need it.
@@ -222,15 +228,15 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 			continue
 		}
 		if results[i].Err = refreshErr; refreshErr == nil {
-			r.countStage(scopes[i:i+1], results[i:], 0)
+			r.countStage(scopes[i:i+1], results[i:], search.Sharing{})
 		}
 	}
 }
 
-func (r *Reader) countStages(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
+func (r *Reader) countStages(scopes []claim.Scope, results []CountResult, sharing search.Sharing) {
 	for start := 0; start < len(scopes); {
 		end := start + search.ComputeStageLength(scopes[start:])
-		r.countStage(scopes[start:end], results[start:], maxVerificationAge)
+		r.countStage(scopes[start:end], results[start:], sharing)
 		start = end
 	}
 }
@@ -242,21 +248,21 @@ func (r *Reader) refreshDuringQuery() error {
 	return r.refreshSegments()
 }
 
-func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
+func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, sharing search.Sharing) {
 	for i := range scopes {
 		results[i] = CountResult{AttestorEpoch: r.attestorEpoch, Checkpoint: r.mappedCheckpoint}
 		if err := r.checkCovered(&scopes[i]); err != nil {
 			results[i] = CountResult{Err: err}
 		}
 	}
-	finder := search.TakeSearcher(maxVerificationAge)
+	finder := search.TakeSearcher(sharing)
 	defer finder.Release()
 	finder.AddCounts(scopes, results, r.segments...)
 }
 
 func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
 	var results [1]CountResult
-	r.countStage([]claim.Scope{scope}, results[:], 0)
+	r.countStage([]claim.Scope{scope}, results[:], search.Sharing{})
 	return results[0].Count, results[0].Err
 }
 
@@ -321,7 +327,7 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	finder := search.TakeSearcher(0)
+	finder := search.TakeSearcher(search.Sharing{})
 	defer finder.Release()
 	if scope, err = r.narrowScope(scope, limit); err != nil {
 		return nil, err

@@ -20,10 +20,9 @@ func (s *sweeper) getStatusReadDelay() time.Duration {
 	return 500 * time.Millisecond
 }
 
-// feedSpread covers the time in which a claim reaches all watchers of a process. Backups without a key rely on page
-// checksums that were verified from that long before they received the claim, so together they verify a page about once.
-// A watcher that is assigned the claim, or has a key, verifies each page after it has read it.
-const feedSpread = 200 * time.Millisecond
+// backupVerificationAge is how long a backup without a key relies on a page's checksum. A watcher that is assigned the claim, or has
+// a key, verifies each page after it has read it.
+const backupVerificationAge = time.Minute
 
 func (s *sweeper) newCountTask(kind taskKind, claims []sealedClaim) *task {
 	return s.newTask(kind, (*sweeper).countClaims, claims)
@@ -168,7 +167,7 @@ func (w *Watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
 func (s *sweeper) countPackedClaims(ctx context.Context, packed *task) outcome {
 	if s.Key == nil && !s.isSeries {
 		defer s.Indexes.acquireBackgroundSlot()()
-		ctx = index.WithSharedVerification(ctx, time.Since(packed.creationTime)+feedSpread)
+		ctx = index.WithSharedVerification(ctx, backupVerificationAge)
 	}
 	buffer := claimBufferPool.Get().(*claimBuffer)
 	defer claimBufferPool.Put(buffer)

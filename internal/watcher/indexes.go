@@ -32,7 +32,7 @@ type IndexSet struct {
 	indexes []*namedIndex
 	// backgroundSlots bounds the counts that neither an assigned refutation nor a watermark waits for. Without idle
 	// processors, each step of a dispute would wait in the run queue behind every watcher's batch. It is nil unless
-	// every index is one local directory, since a remote count does not occupy a processor.
+	// every index is local, since a remote count does not occupy a processor.
 	backgroundSlots chan struct{}
 	// evidenceSlots bounds the searches for late evidence, which share the indexes and sources with refutations.
 	evidenceSlots   *semaphore.Weighted
@@ -62,14 +62,14 @@ func (n *namedIndex) isSkipped(isRequired bool) bool { return !isRequired && n.i
 func (s *IndexSet) Add(name string, added index.Index) {
 	s.indexes = append(s.indexes, &namedIndex{Monitor: index.Monitor{Index: added}, name: name})
 	s.evidenceSlots, s.splitBlocks, s.comparisonCache = semaphore.NewWeighted(maxEvidenceSearches), newSplitBlockCache(), newComparisonCache()
-	if _, isLocal := added.(*index.Reader); !isLocal {
+	if !index.IsLocal(added) {
 		s.backgroundSlots = nil
 	} else if len(s.indexes) == 1 {
 		s.backgroundSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	}
 }
 
-// isLocal reports whether every index is a local directory, so that a count waits for no server.
+// isLocal reports whether every index is local, so that a count waits for no server.
 func (s *IndexSet) isLocal() bool { return s.backgroundSlots != nil }
 
 func (s *IndexSet) acquireBackgroundSlot() (release func()) {

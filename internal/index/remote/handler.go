@@ -46,7 +46,7 @@ func (h *handler) countBatch(ctx context.Context, request *bcrv1.CountEventsRequ
 		return nil, err
 	}
 	results := make([]index.CountResult, len(scopes))
-	h.monitor.CountEvents(ctx, scopes, results)
+	h.monitor.CountEvents(index.WithSharedCounts(ctx), scopes, results)
 	response := &bcrv1.CountEventsResponse{Counts: make([]uint64, len(results)), AttestorEpoch: math.MaxUint64}
 	for i, result := range results {
 		response.Counts[i] = result.Count

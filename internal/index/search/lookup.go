@@ -37,9 +37,11 @@ func (s *Searcher) getQueryPlan(queryIndex int) *queryPlan {
 
 // runLookups appends to s.selections every group that the lookups find. Each step prefetches what the next one reads.
 func (s *Searcher) runLookups() {
-	for _, runStep := range [...]func(*Searcher){
-		(*Searcher).findHomeSlots, (*Searcher).findRecords, (*Searcher).openRecords, (*Searcher).findSelections,
-	} {
+	s.runSteps((*Searcher).findHomeSlots, (*Searcher).findRecords, (*Searcher).openRecords, (*Searcher).findSelections)
+}
+
+func (s *Searcher) runSteps(steps ...func(*Searcher)) {
+	for _, runStep := range steps {
 		if len(s.lookups) > 0 && s.Err == nil {
 			runStep(s)
 		}

@@ -7,20 +7,19 @@ import (
 )
 
 const (
-	// maxOwnerFilterPostings selects the segments whose owner filter takes milliseconds to build and fits the cache.
-	maxOwnerFilterPostings = 1 << 20
+	// maxSmallPostings selects the segments whose filter of all owners takes milliseconds to build and fits the cache.
+	maxSmallPostings = 1 << 20
 	// ownersPerFilterWord gives each address 16 bits, for about 1% false positives.
 	ownersPerFilterWord = 4
 )
 
-// ownerFilter is a Bloom filter, in memory, of the addresses that have a record in a small segment. Most subjects have
-// no event in the latest blocks, and a hash table at a load factor of 8/9 is slow to show that. The nil filter passes
-// every address.
+// ownerFilter is a Bloom filter of addresses, in memory. The nil filter passes every address.
 type ownerFilter []uint64
 
-// buildOwnerFilter returns nil for a large or corrupt segment.
+// buildOwnerFilter returns the addresses that have a record, or nil for a large or corrupt segment. Most subjects have no event
+// in the latest blocks, and a hash table at a load factor of 8/9 is slow to show that.
 func (t *Target) buildOwnerFilter() ownerFilter {
-	if t.Summary.PostingCount > maxOwnerFilterPostings {
+	if t.isLarge {
 		return nil
 	}
 	reader := segment.Reader{Segment: t.Segment}
@@ -36,11 +35,19 @@ func (t *Target) buildOwnerFilter() ownerFilter {
 	if reader.VerifyReadPages() != nil {
 		return nil
 	}
+	return newOwnerFilter(hashes)
+}
+
+func newOwnerFilter(hashes []uint64) ownerFilter {
 	filter := make(ownerFilter, len(hashes)/ownersPerFilterWord+1)
 	for _, hash := range hashes {
 		filter[segment.SelectFilterWord(hash, uint64(len(filter)))] |= computeOwnerMask(hash)
 	}
 	return filter
+}
+
+func (f ownerFilter) loadWord(hash uint64) uint64 {
+	return f[segment.SelectFilterWord(hash, uint64(len(f)))]
 }
 
 func computeOwnerMask(hash uint64) uint64 {
@@ -55,7 +62,7 @@ func (f ownerFilter) probeOwners(queries []query) (passed uint64) {
 	// The loads have a loop of their own, so that more of their cache misses overlap.
 	var words [maxStageScopes]uint64
 	for i := range queries {
-		words[i] = f[segment.SelectFilterWord(queries[i].ownerHash, uint64(len(f)))]
+		words[i] = f.loadWord(queries[i].ownerHash)
 	}
 	for i := range queries {
 		if computeOwnerMask(queries[i].ownerHash)&^words[i] == 0 {

@@ -22,7 +22,7 @@ type rangeReference uint64
 
 func (r rangeReference) getFirstKeyID() uint64 { return uint64(uint32(r)) }
 
-// queryPlan is a filter resolved against the key table of one segment. It is immutable.
+// queryPlan is a filter resolved against the key table of one segment. It is immutable, except for owners.
 type queryPlan struct {
 	// ranges has the keys that a filter with slots selects, in ascending order.
 	ranges []keyRange
@@ -33,6 +33,7 @@ type queryPlan struct {
 	keyHashes, keyMasks []uint64
 	// selections are the postings that a filter without slots selects.
 	selections []selection
+	owners     ownerScan
 }
 
 // newQueryPlan sorts keyIDs.
@@ -89,7 +90,7 @@ func (t *Target) getPlan(filter *claim.Filter) (*queryPlan, error) {
 	if plan, isCached := t.planCache.Get(filter.Hash()); isCached {
 		return plan, nil
 	}
-	search := TakeSearcher(0)
+	search := TakeSearcher(Sharing{})
 	defer search.Release()
 	search.beginSegment(t.Segment)
 	var keyIDs []uint64

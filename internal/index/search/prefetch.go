@@ -28,7 +28,6 @@ func (q *prefetchQueue) addRange(position, size uint64) {
 func (q *prefetchQueue) prefetchLines(target *segment.Reader, size uint64) {
 	if len(*q) > 0 {
 		prefetchBits(target.Data, *q, size)
-		target.PrefetchVerifications(*q)
 		*q = (*q)[:0]
 	}
 }

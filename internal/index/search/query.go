@@ -33,15 +33,18 @@ type CountResult struct {
 // Target is a segment with the caches of its queries. It is safe for concurrent use.
 type Target struct {
 	*segment.Segment
+	isLarge        bool
 	planCache      *cache.Cache[common.Hash, *queryPlan]
 	getOwnerFilter func() ownerFilter
+	sharedCounts   *cache.Cache[countKey, uint64]
 	// GetDigest is ComputeDigest, computed once.
 	GetDigest func() (common.Hash, error)
 }
 
 // NewTarget returns a target with empty caches.
 func NewTarget(opened *segment.Segment) *Target {
-	target := &Target{Segment: opened, planCache: cache.New[common.Hash, *queryPlan](planCacheBytes)}
+	target := &Target{Segment: opened, isLarge: opened.Summary.PostingCount > maxSmallPostings, planCache: cache.New[common.Hash, *queryPlan](planCacheBytes)}
+	target.sharedCounts = cache.New[countKey, uint64](maxSharedCounts)
 	target.getOwnerFilter = sync.OnceValue(target.buildOwnerFilter)
 	target.GetDigest = sync.OnceValues(opened.ComputeDigest)
 	return target
@@ -54,10 +57,11 @@ func NewTarget(opened *segment.Segment) *Target {
 // the next, and the misses of a step overlap.
 type Searcher struct {
 	segment.Reader
-	candidates candidateBatch
-	ranks      rankBatch
-	prefetches prefetchQueue
-	queries    [maxStageScopes]query
+	sharesCounts bool
+	candidates   candidateBatch
+	ranks        rankBatch
+	prefetches   prefetchQueue
+	queries      [maxStageScopes]query
 	// filters has the distinct filters of the queries, and plans their plans in the segment, or nil until one is needed.
 	filters    []*claim.Filter
 	plans      []*queryPlan
@@ -65,6 +69,10 @@ type Searcher struct {
 	selections []selection
 	// limits has the half-open range of height offsets of query i at 2i and 2i+1.
 	limits [2 * maxStageScopes]uint64
+	// searchedQueries has a bit for each query whose owner was looked up in the segment.
+	searchedQueries uint64
+	// counts has each query's events in the segment.
+	counts [maxStageScopes]uint64
 }
 
 // query is the part of the search for a scope that is the same in every segment.
@@ -76,10 +84,18 @@ type query struct {
 
 var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
 
+// Sharing is what a count may take from earlier ones. The zero value is nothing.
+type Sharing struct {
+	// MaxVerificationAge is that of segment.Reader. A count can miss damage to a page within that time, and so be wrong.
+	MaxVerificationAge time.Duration
+	// SharesCounts reuses recent counts of equal scopes. Each was computed from verified pages, so it stays right.
+	SharesCounts bool
+}
+
 // TakeSearcher returns a pooled searcher. The caller must call Release.
-func TakeSearcher(maxVerificationAge time.Duration) *Searcher {
+func TakeSearcher(sharing Sharing) *Searcher {
 	taken := searcherPool.Get().(*Searcher)
-	taken.TrustVerifications(maxVerificationAge)
+	taken.MaxVerificationAge, taken.sharesCounts = sharing.MaxVerificationAge, sharing.SharesCounts && sharing.MaxVerificationAge == 0
 	return taken
 }
 
@@ -106,10 +122,15 @@ func (s *Searcher) AddCounts(scopes []claim.Scope, results []CountResult, segmen
 			s.findBounds()
 			s.prefetchTags()
 			for i := range s.selections {
-				results[s.selections[i].queryIndex].Count += s.countSelection(&s.selections[i])
+				s.counts[s.selections[i].queryIndex] += s.countSelection(&s.selections[i])
 			}
 		})
 		if err == nil {
+			for i := range scopes {
+				results[i].Count += s.counts[i]
+			}
+			s.storeSharedCounts(target)
+			s.advanceOwnerScans(target)
 			continue
 		}
 		for i := range scopes {
@@ -124,6 +145,7 @@ func (s *Searcher) AddCounts(scopes []claim.Scope, results []CountResult, segmen
 func (s *Searcher) AppendHeights(heights []uint64, target *Target, scope *claim.Scope, maxLength int) ([]uint64, error) {
 	scopes := []claim.Scope{*scope}
 	s.prepareQueries(scopes)
+	s.sharesCounts = false
 	err := s.readSegment(target.Segment, func() {
 		s.selectPostings(target, scopes, make([]CountResult, 1))
 		s.findBounds()
@@ -162,14 +184,16 @@ func (s *Searcher) beginSegment(target *segment.Segment) {
 }
 
 // selectPostings sets s.selections and s.limits for the prepared scopes that overlap target and whose results have no error.
+// It sets s.counts to 0, or to a shared count, which replaces the selections of its scope.
 func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results []CountResult) {
 	s.beginSegment(target.Segment)
-	s.plans = append(s.plans, make([]*queryPlan, len(s.filters))...)
+	s.plans, s.searchedQueries = append(s.plans, make([]*queryPlan, len(s.filters))...), 0
+	clear(s.counts[:len(scopes)])
 	first, last := target.Summary.From, target.Summary.Through
-	passedOwners := target.getOwnerFilter().probeOwners(s.queries[:len(scopes)])
+	candidates := target.getOwnerFilter().probeOwners(s.queries[:len(scopes)])
 	for i := range scopes {
 		scope, filterIndex := &scopes[i], s.queries[i].filterIndex
-		if results[i].Err != nil || !target.overlapsScope(scope) {
+		if candidates>>i&1 == 0 && scope.Subject != nil || results[i].Err != nil || !target.overlapsScope(scope) {
 			continue
 		}
 		if s.plans[filterIndex] == nil {
@@ -183,8 +207,9 @@ func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results 
 			s.selections = append(s.selections, selected)
 			s.selections[len(s.selections)-1].queryIndex = uint32(i)
 		}
-		if len(plan.ranges) > 0 && passedOwners>>i&1 != 0 {
+		if len(plan.ranges) > 0 && plan.owners.mayHaveOwner(s.queries[i].ownerHash) && !s.loadSharedCount(target, i) {
 			s.addLookup(i)
+			s.searchedQueries |= 1 << i
 		}
 	}
 	s.runLookups()

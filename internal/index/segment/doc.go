@@ -35,5 +35,5 @@
 // and a count row every 256 to 4,096 postings.
 //
 // The cost of a count thus grows with the number of groups that a scope selects, not with the number of events. A
-// process caches up to 32 MiB of resolved filters for each segment, and no counts.
+// process caches up to 32 MiB of resolved filters for each segment. Only a server caches counts.
 package segment

@@ -7,19 +7,6 @@ import (
 	"time"
 )
 
-const (
-	// maxVerificationRecords bounds the pages of a segment whose latest verification is remembered.
-	maxVerificationRecords = 1 << 16
-	// A verification record has a time in milliseconds in its low verificationTimeWidth bits, and above them a tag of its page.
-	verificationTimeWidth = 44
-	// startClockMs is the time at which the process started. An empty record is long before it.
-	startClockMs = 1 << (verificationTimeWidth - 2)
-)
-
-var processStartTime = time.Now()
-
-func readClockMs() uint64 { return uint64(startClockMs + time.Since(processStartTime).Milliseconds()) }
-
 // Reader reads a segment's data. It belongs to one goroutine.
 //
 // A mapped page can change at any time, so its checksum is verified after each use: every bit on which a result depends
@@ -28,8 +15,11 @@ func readClockMs() uint64 { return uint64(startClockMs + time.Since(processStart
 type Reader struct {
 	*Segment
 	Err error
-	// trustedFromMs, unless 0, is the time from which a verification by any reader spares this one its own.
-	trustedFromMs uint64
+	// MaxVerificationAge, unless 0, lets a page count as verified if such a reader has verified it within that time. It takes
+	// effect at the next Reset.
+	MaxVerificationAge time.Duration
+	// trustedPages is nil, or has the pages that need no verification.
+	trustedPages pageSet
 	// readPages has the pages that await verification, with few repetitions: recentIndexes has, for each page number
 	// modulo its length, the index at which readPages may have that page.
 	readPages     []uint64
@@ -41,7 +31,7 @@ type Reader struct {
 func (r *Reader) TrackBits(position, size uint64) {
 	if position >= r.DataSize*8 || size > r.DataSize*8-position {
 		r.Fail("an offset is past the end of the data")
-	} else if position%PageBits+size > PageBits || !r.isTrusted(position/PageBits) {
+	} else if position%PageBits+size > PageBits || !r.trustedPages.hasPage(position/PageBits) {
 		r.trackPages(position/PageBits, CountPages((position+size+7)/8))
 	}
 }
@@ -55,36 +45,11 @@ func (r *Reader) trackPages(page, endPage uint64) {
 }
 
 // Reset makes r a reader of target that has read nothing.
-func (r *Reader) Reset(target *Segment) { r.Segment, r.Err, r.readPages = target, nil, r.readPages[:0] }
-
-// TrustVerifications lets a page count as verified if any reader has verified it since maxAge ago. 0 ends that.
-func (r *Reader) TrustVerifications(maxAge time.Duration) {
-	if r.trustedFromMs = 0; maxAge > 0 {
-		r.trustedFromMs = readClockMs() - uint64(maxAge.Milliseconds())
+func (r *Reader) Reset(target *Segment) {
+	r.Segment, r.Err, r.readPages, r.trustedPages = target, nil, r.readPages[:0], nil
+	if r.MaxVerificationAge > 0 {
+		r.trustedPages = target.getVerifiedPages(r.MaxVerificationAge)
 	}
-}
-
-// PrefetchVerifications loads what TrackBits consults for the bit positions, in a loop whose cache misses overlap.
-func (r *Reader) PrefetchVerifications(positions []uint64) {
-	if r.trustedFromMs == 0 {
-		return
-	}
-	records := r.verificationRecords
-	for _, position := range positions {
-		if index := position / PageBits % maxVerificationRecords; index < uint64(len(records)) {
-			records[index].Load()
-		}
-	}
-}
-
-// isTrusted subtracts whole records: one of another page, or an older one, differs by more than any age.
-func (r *Reader) isTrusted(page uint64) bool {
-	return r.trustedFromMs != 0 &&
-		r.verificationRecords[page%maxVerificationRecords].Load()-encodeVerification(page, r.trustedFromMs) < startClockMs
-}
-
-func encodeVerification(page, timeMs uint64) uint64 {
-	return page/maxVerificationRecords<<verificationTimeWidth + timeMs
 }
 
 // SearchTable is sort.Search over a sorted table of the segment. The two entries around the result determine it, so
@@ -102,12 +67,11 @@ func (r *Reader) SearchTable(length uint64, isAtOrAfter func(index uint64) bool)
 // VerifyReadPages returns nil if the reads so far have succeeded, and their pages match their checksums.
 func (r *Reader) VerifyReadPages() error {
 	for _, page := range r.readPages {
-		if r.Err != nil || r.isTrusted(page) {
+		if r.Err != nil || r.trustedPages.hasPage(page) {
 			continue
 		}
-		startMs := readClockMs()
 		if r.Err = r.verifyPage(page); r.Err == nil {
-			r.verificationRecords[page%maxVerificationRecords].Store(encodeVerification(page, startMs))
+			r.trustedPages.addPage(page)
 		}
 	}
 	r.readPages = r.readPages[:0]

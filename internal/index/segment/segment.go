@@ -73,9 +73,8 @@ type Segment struct {
 	KeyWidth      uint64
 	PartitionBits uint64
 
-	// verificationRecords is a direct-mapped table of the latest verification of each page.
-	verificationRecords []atomic.Uint64
-	IsCorrupt           atomic.Bool
+	verifiedPages atomic.Pointer[verifiedPages]
+	IsCorrupt     atomic.Bool
 }
 
 // CountPages returns the number of pages that size bytes take.
@@ -146,7 +145,6 @@ func Decode(name string, data []byte) (*Segment, error) {
 	decoded.HeightCount = decoded.Summary.CountHeights()
 	decoded.KeyWidth = CountBits(decoded.KeyCount)
 	decoded.PartitionBits = ComputePartitionBits(decoded.Summary.PostingCount)
-	decoded.verificationRecords = make([]atomic.Uint64, min(CountPages(decoded.DataSize), maxVerificationRecords))
 	return decoded, nil
 }
 

@@ -1,0 +1,128 @@
+package search
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index/encode"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
+	"github.com/wuyan-lending/bcr/internal/testkit/indextest"
+)
+
+var manyAddressShape = indextest.Shape{BlockCount: 200, MaxBlockEvents: 200, AddressCount: 600, TopicCount: 3}
+
+// newLargeTarget returns the segment of chain as a target that is searched like a large one.
+func newLargeTarget(t *testing.T, chain *indextest.Chain) *Target {
+	var builder encode.RunBuilder
+	builder.BeginRun(indextest.Source.ID, segment.Shard{Count: 1}, indextest.Source.FirstHeight)
+	require.NoError(t, chain.ScanBlocks(t.Context(), indextest.Source.FirstHeight, chain.GetHead(), builder.AddBlock))
+	run, err := builder.FinishRun()
+	require.NoError(t, err)
+	target := NewTarget(run)
+	target.isLarge = true
+	return target
+}
+
+// drawScopes returns a stage of scopes with the filter of a nonempty one, and their counts. The first is that scope.
+func drawScopes(t *testing.T, chain *indextest.Chain) (scopes []claim.Scope, expected []CountResult) {
+	for len(scopes) < maxStageScopes {
+		scope := chain.DrawScope(t)
+		if len(scopes) > 0 {
+			scope.Filter = scopes[0].Filter
+		}
+		if scope.Subject == nil {
+			continue
+		}
+		if count := chain.ScanCount(scope); count > 0 || len(scopes) > 0 {
+			scopes, expected = append(scopes, scope), append(expected, CountResult{Count: count})
+		}
+	}
+	return scopes, expected
+}
+
+func countScopes(target *Target, scopes []claim.Scope, sharing Sharing) []CountResult {
+	finder, results := TakeSearcher(sharing), make([]CountResult, len(scopes))
+	defer finder.Release()
+	finder.AddCounts(scopes, results, target)
+	return results
+}
+
+func getScan(t *testing.T, target *Target, filter *claim.Filter) *ownerScan {
+	plan, err := target.getPlan(filter)
+	require.NoError(t, err)
+	return &plan.owners
+}
+
+func TestOwnerScanChangesNoCount(t *testing.T) {
+	for seed := range uint64(8) {
+		chain := indextest.NewChain(seed, manyAddressShape)
+		target := newLargeTarget(t, chain)
+		scopes, expected := drawScopes(t, chain)
+		scan := getScan(t, target, scopes[0].Filter)
+		for !scan.isEnded.Load() {
+			require.Equal(t, expected, countScopes(target, scopes, Sharing{}))
+		}
+		require.NotNil(t, scan.filter.Load())
+		require.Equal(t, expected, countScopes(target, scopes, Sharing{}))
+
+		scope := claim.Scope{ThroughHeight: chain.GetHead(), Filter: scopes[0].Filter}
+		for _, block := range chain.Blocks {
+			for _, event := range block.Events {
+				for _, match := range claim.AppendMatches(nil, &event) {
+					if scope.Subject = &match.Subject; scope.Contains(&event) {
+						require.True(t, scan.mayHaveOwner(segment.HashAddress(scope.Subject)))
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestBitThatFlipsDuringAnOwnerScanChangesNoCount(t *testing.T) {
+	chain := indextest.NewChain(1, manyAddressShape)
+	run := newLargeTarget(t, chain).Segment
+	scopes, expected := drawScopes(t, chain)
+	for offset := uint64(0); offset < run.DataSize; offset += run.DataSize / 50 {
+		target := NewTarget(run)
+		target.isLarge = true
+		plan, err := target.getPlan(scopes[0].Filter)
+		require.NoError(t, err)
+		run.Data[offset] ^= 1 << (offset % 8)
+		for !plan.owners.isEnded.Load() {
+			plan.owners.creditCount.Add(maxStageScopes)
+			target.scanOwners(scopes[0].Filter.Hash(), plan)
+		}
+		run.Data[offset] ^= 1 << (offset % 8)
+		require.Equal(t, expected, countScopes(target, scopes, Sharing{}), "offset %d", offset)
+	}
+}
+
+func TestSharedCountsAreExactAndReadNoPage(t *testing.T) {
+	chain := indextest.NewChain(2, manyAddressShape)
+	target := newLargeTarget(t, chain)
+	var scopes []claim.Scope
+	var expected []CountResult
+	for range 8 {
+		scopes, expected = drawScopes(t, chain)
+		for range 2 {
+			require.Equal(t, expected, countScopes(target, scopes, Sharing{SharesCounts: true}))
+		}
+	}
+	clear(target.Data[target.DataSize:])
+	require.Equal(t, expected, countScopes(target, scopes, Sharing{SharesCounts: true}))
+	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(countScopes(target, scopes, Sharing{})[0].Err))
+}
+
+func TestCountOfADamagedPageIsNotShared(t *testing.T) {
+	chain := indextest.NewChain(3, manyAddressShape)
+	target := newLargeTarget(t, chain)
+	scopes, _ := drawScopes(t, chain)
+	getScan(t, target, scopes[0].Filter)
+	clear(target.Data[target.DataSize:])
+	for range 2 {
+		require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(countScopes(target, scopes[:1], Sharing{SharesCounts: true})[0].Err))
+	}
+}
