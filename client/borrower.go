@@ -97,7 +97,7 @@ func (a *Account) claimGaps(ctx context.Context, source bcrv1connect.SourceServi
 	if err != nil {
 		return nil, err
 	}
-	plan := claimPlan{registry: registry, mayOmitProvenEvents: history.MayOmitProvenEvents, gapsRequest: gapsRequest}
+	plan := claimPlan{registry: registry, mayOmitProvenEvents: history.MayOmitProvenEvents}
 	plan.windowMs = cmp.Or(history.WindowMs, max(history.MinWindowMs, limits.MinWindowMs))
 	plan.getMinBond = func(membersSize int) uint64 { return limits.GetMinBond(scope.Filter, membersSize) }
 	plan.getBond = func(membersSize int) uint64 {
@@ -139,7 +139,7 @@ func (a *Account) groupGaps(
 	gaps = gaps[:len(gaps)-len(renewal.gaps)]
 	groupSize := max(len(gaps), len(renewal.gaps), 1)
 	if history.MayOmitProvenEvents && groupSize > 1 { // An event between two gaps must not make a claim false.
-		positions, err := a.client.listProvenPositions(ctx, registry, &scope)
+		positions, err := a.client.listRequiredMembers(ctx, &scope)
 		if err != nil {
 			return nil, err
 		}
@@ -223,10 +223,15 @@ type claimPlan struct {
 	mayOmitProvenEvents bool
 	// getMinBond is the registry's minimum. Only a plan with several gaps needs it.
 	getBond, getMinBond func(membersSize int) uint64
-	// gapsRequest, unless nil, has returned the gaps.
-	gapsRequest *bcrv1.GetGapsRequest
 	// firstUnseenSequence, unless 0, makes the next seal conditional.
 	firstUnseenSequence uint64
+}
+
+func (p *claimPlan) detectOmission(ctx context.Context, registry *Client, scope *claim.Scope, proven claim.ProvenMembers) (bool, error) {
+	if p.mayOmitProvenEvents {
+		return false, nil
+	}
+	return registry.detectOmission(ctx, scope, proven)
 }
 
 // claimRanges seals claims with the subject and filter of scope over the gaps of plan.
@@ -235,7 +240,7 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 	sources, lastHeight := AsSourceSet(source), plan.gaps[len(plan.gaps)-1].GetThroughHeight()
 	scope.FromHeight, scope.ThroughHeight = plan.gaps[0].GetFromHeight(), lastHeight
 	var previous *claim.Claim
-	var requiredPositions []ledger.Position // It is empty until a source has omitted a proven event.
+	var requiredPositions []claim.Bound // It is empty until a source has omitted a proven event.
 	for refusalCount := 0; ; {
 		statement := claim.Claim{Scope: scope, WindowMs: plan.windowMs}
 		provenMembers, prover, err := a.prepareClaim(ctx, sources, &statement, requiredPositions)
@@ -253,13 +258,13 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 		if len(seals) == 0 && plan.renewedClaim != nil && plan.renewedClaim.GetMemberCount()+statement.MemberCount <= claim.MaxMembers {
 			return nil, ErrRenewalDeferred
 		}
-		hasOmission, err := a.client.detectOmission(ctx, &plan, &statement.Scope, provenMembers)
+		hasOmission, err := plan.detectOmission(ctx, a.client, &statement.Scope, provenMembers)
 		if err != nil {
 			return seals, err
 		}
 		if hasOmission {
 			// The next source may split scope at another height, so all of its events are required.
-			if requiredPositions, err = a.client.listProvenPositions(ctx, plan.registry, &scope); err != nil {
+			if requiredPositions, err = a.client.listRequiredMembers(ctx, &scope); err != nil {
 				return seals, err
 			}
 			continue
@@ -292,7 +297,7 @@ func (a *Account) claimRanges(ctx context.Context, source bcrv1connect.SourceSer
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
 // the range. It also returns the source that proved the members. A source that omits one of requiredPositions has failed.
 func (a *Account) prepareClaim(
-	ctx context.Context, sources *SourceSet, statement *claim.Claim, requiredPositions []ledger.Position,
+	ctx context.Context, sources *SourceSet, statement *claim.Claim, requiredPositions []claim.Bound,
 ) (provenMembers []byte, _ Source, _ error) {
 	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
 	type preparation struct {

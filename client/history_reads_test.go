@@ -17,7 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// historyRecorder is a replica that records the first and last height of each GetHistory.
+// historyRecorder is a replica that records the first and last height of each ListRequiredMembers.
 type historyRecorder struct {
 	changingReplica
 	// eventHeights has the height of each proven event.
@@ -27,19 +27,13 @@ type historyRecorder struct {
 	ranges [][2]uint64
 }
 
-func (r *historyRecorder) GetHistory(_ context.Context, request *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
-	fromHeight, throughHeight := request.GetPolicy().GetFirstHeight(), request.GetPolicy().GetThroughHeight()
+func (r *historyRecorder) ListRequiredMembers(_ context.Context, request *bcrv1.ListRequiredMembersRequest) (*bcrv1.ListRequiredMembersResponse, error) {
+	fromHeight, throughHeight := request.GetScope().GetFromHeight(), request.GetScope().GetThroughHeight()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.ranges = append(r.ranges, [2]uint64{fromHeight, throughHeight})
-	response := new(bcrv1.GetHistoryResponse)
-	for _, height := range r.eventHeights {
-		if fromHeight <= height && height <= throughHeight {
-			response.Events = append(response.Events, &bcrv1.HistoryEvent{Event: &bcrv1.Event{Position: &bcrv1.Position{Height: height}}})
-			response.EventCount++
-		}
-	}
-	return response, nil
+	isOutside := func(height uint64) bool { return height < fromHeight || height > throughHeight }
+	return newRequiredMembers(slices.DeleteFunc(slices.Clone(r.eventHeights), isOutside)...), nil
 }
 
 func (r *historyRecorder) listRanges() [][2]uint64 {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -44,6 +45,12 @@ func checkResponse(request, response any) error {
 		}
 	case *bcrv1.GetHistoryResponse:
 		return checkTotalCount("events", len(message.GetEvents()), message.GetEventCount()+message.GetUncountedEventCount())
+	case *bcrv1.ListRequiredMembersResponse:
+		if message.EventCount == nil {
+			return newMissingFieldError("event_count")
+		}
+		return cmp.Or(checkBatchSize("heights", len(message.GetHeights()), int(message.GetEventCount())),
+			checkBatchSize("log_indexes", len(message.GetLogIndexes()), int(message.GetEventCount())))
 	case *bcrv1.ListMembersResponse:
 		return checkTotalCount("members", len(message.GetMembers()), uint64(message.GetMemberCount()))
 	case *bcrv1.ListVerdictClaimsResponse:

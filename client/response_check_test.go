@@ -49,6 +49,9 @@ func TestTruncatedResponseFailsOver(t *testing.T) {
 		"GetHistory": {&bcrv1.GetHistoryResponse{Events: []*bcrv1.HistoryEvent{{}, {}}, EventCount: 1, UncountedEventCount: 1}, 1, func(ctx context.Context, c *client.Client) (proto.Message, error) {
 			return c.GetHistory(ctx, &bcrv1.GetHistoryRequest{})
 		}},
+		"ListRequiredMembers": {newRequiredMembers(1, 2), 0, func(ctx context.Context, c *client.Client) (proto.Message, error) {
+			return c.ListRequiredMembers(ctx, &bcrv1.ListRequiredMembersRequest{})
+		}},
 		"ListMembers": {&bcrv1.ListMembersResponse{Members: []*bcrv1.Event{{}, {}}, MemberCount: 2}, 1, func(ctx context.Context, c *client.Client) (proto.Message, error) {
 			return c.ListMembers(ctx, &bcrv1.ListMembersRequest{})
 		}},

@@ -38,11 +38,15 @@ func (r *changingReplica) ListSeries(context.Context, *bcrv1.ListSeriesRequest) 
 	return &bcrv1.ListSeriesResponse{Checkpoint: &bcrv1.Checkpoint{AttestorEpoch: r.attestorEpoch}, UnfreezeEpoch: r.unfreezeEpoch}, nil
 }
 
-func (r *changingReplica) GetHistory(context.Context, *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
+func newRequiredMembers(heights ...uint64) *bcrv1.ListRequiredMembersResponse {
+	return &bcrv1.ListRequiredMembersResponse{Heights: heights, LogIndexes: make([]uint32, len(heights)), EventCount: new(uint32(len(heights)))}
+}
+
+func (r *changingReplica) ListRequiredMembers(context.Context, *bcrv1.ListRequiredMembersRequest) (*bcrv1.ListRequiredMembersResponse, error) {
 	if !r.holdsEvent || r.attemptCount.Load() == 0 {
-		return &bcrv1.GetHistoryResponse{}, nil
+		return newRequiredMembers(), nil
 	}
-	return &bcrv1.GetHistoryResponse{Events: []*bcrv1.HistoryEvent{{Event: &bcrv1.Event{Position: &bcrv1.Position{Height: 1}}}}, EventCount: 1}, nil
+	return newRequiredMembers(1), nil
 }
 
 func (r *changingReplica) GetClaim(context.Context, *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -68,28 +67,6 @@ func (w *walletCursor) visitLegacySpans(visit SpanVisitor) error {
 		}
 	}
 	return nil
-}
-
-// VisitDeletedSpans visits the spans of wallet that the legacy format deleted and the migration has yet to restore. They are no
-// coverage, but their members are proven. It calls yield for each claim that it examines.
-func (v *View) VisitDeletedSpans(wallet common.Address, yield func() error, visit SpanVisitor) error {
-	if v.migratedThrough >= v.LastSequence() {
-		return nil
-	}
-	loader := v.newClaimLoader()
-	defer loader.closeCursors()
-	return v.scanAddressClaims(wallet, sequenceRange{v.migratedThrough + 1, v.LastSequence()}, false, func(sequence Sequence) (bool, error) {
-		stored, err := loader.loadClaim(sequence)
-		if err := cmp.Or(err, yield()); err != nil {
-			return false, err
-		}
-		if subject := getSubject(stored.record); subject == nil || *subject != wallet || stored.settlement == nil || stored.isCoverage() {
-			return true, nil
-		}
-		span := newSpan(stored)
-		span.isContiguous = false
-		return true, visit(&span)
-	})
 }
 
 func (r *reader) loadMigratedThrough() (Sequence, error) {

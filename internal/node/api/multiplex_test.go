@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -66,19 +67,19 @@ type verdictOutcome struct {
 // evaluateThreeCalls evaluates a batch whose second call runs evaluateSecond.
 func evaluateThreeCalls(t *testing.T, evaluateSecond func()) (outcomes [3]verdictOutcome) {
 	synctest.Test(t, func(*testing.T) {
-		startTime, calls := time.Now(), make([]verdictCall, len(outcomes))
+		startTime, calls := time.Now(), make([]sharedCall, len(outcomes))
 		for i := range calls {
-			calls[i].wallet[0] = byte(i)
 			calls[i].respond = func(_ proto.Message, err error) {
 				outcomes[i].latency, outcomes[i].reason = time.Since(startTime), apierror.ReasonOf(err)
 			}
-		}
-		evaluateCalls(calls, time.Now, func(call verdictCall, now time.Time) (*bcrv1.GetVerdictResponse, error) {
-			if outcomes[call.wallet[0]].headLag = now.Sub(startTime); call.wallet[0] == 1 {
-				evaluateSecond()
+			calls[i].read = func(_ context.Context, _ *registry.View, now time.Time) (proto.Message, error) {
+				if outcomes[i].headLag = now.Sub(startTime); i == 1 {
+					evaluateSecond()
+				}
+				return &bcrv1.GetVerdictResponse{}, nil
 			}
-			return &bcrv1.GetVerdictResponse{}, nil
-		})
+		}
+		evaluateCalls(calls, nil, time.Now())
 	})
 	return outcomes
 }

@@ -42,6 +42,8 @@ const (
 	StateDirectory   = "state"
 	BodiesDirectory  = "bodies"
 	HeadersDirectory = "headers"
+	// ProvenSetDirectory is derived from the others.
+	ProvenSetDirectory = "proven"
 )
 
 // Layout is the path of a cluster directory. Its methods return the paths in it.

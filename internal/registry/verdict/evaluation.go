@@ -10,7 +10,6 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const (
@@ -43,6 +42,13 @@ func WithYield(ctx context.Context, yield func() error) context.Context {
 	return context.WithValue(ctx, yieldKey{}, yield)
 }
 
+func getYield(ctx context.Context) func() error {
+	if yield, hasYield := ctx.Value(yieldKey{}).(func() error); hasYield {
+		return yield
+	}
+	return ctx.Err
+}
+
 // spanBuffer has room for the record of most wallets.
 type spanBuffer [128]span
 
@@ -68,8 +74,6 @@ type evaluation struct {
 	needsRepeatablePath bool
 	// page selects the claims that a path retains.
 	page Page
-	// eventRanges, unless nil, has the only heights at which listEvents takes members from bodies.
-	eventRanges []*bcrv1.HeightRange
 
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span
@@ -90,21 +94,21 @@ func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, re
 	if err != nil {
 		return nil, err
 	}
-	query, isCached := e.eventQueries.Get(required.Filter.Hash())
-	if !isCached {
-		query = registry.NewEventQuery(required.Filter)
-		e.eventQueries.Add(required.Filter.Hash(), query)
-	}
-	yield, hasYield := ctx.Value(yieldKey{}).(func() error)
-	if !hasYield {
-		yield = ctx.Err
-	}
 	buffer := spanBuffers.Get().(*spanBuffer)
 	return &evaluation{
 		Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms())),
-		query: query, yield: yield, series: e.lastSeries.Load(),
+		query: e.getEventQuery(required.Filter), yield: getYield(ctx), series: e.lastSeries.Load(),
 		isUnlimited: func() bool { return ctx.Value(unlimitedKey{}) != nil }, spanBuffer: buffer, walletSpans: buffer[:0],
 	}, nil
+}
+
+func (e *Evaluator) getEventQuery(filter *claim.Filter) registry.EventQuery {
+	query, isCached := e.eventQueries.Get(filter.Hash())
+	if !isCached {
+		query = registry.NewEventQuery(filter)
+		e.eventQueries.Add(filter.Hash(), query)
+	}
+	return query
 }
 
 func (e *evaluation) releaseResources() {

@@ -1,14 +1,13 @@
 package verdict
 
 import (
-	"cmp"
-	"container/heap"
 	"context"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -17,8 +16,8 @@ import (
 const (
 	// maxRangesPerPage bounds the complete ranges of a HistoryPage.
 	maxRangesPerPage = 4096
-	// countBatchSize bounds the events that countEvents holds, and maxLoadedRoots the bodies that listEvents recognizes as read.
-	countBatchSize, maxLoadedRoots = 1 << 13, 1 << 14
+	// countBatchSize bounds the positions that countEvents holds.
+	countBatchSize = 1 << 14
 )
 
 // HistoryPage is a part of the proven events of a wallet.
@@ -71,7 +70,8 @@ func (e *Evaluator) ReadHistory(
 	if required.TargetTimestamp == 0 {
 		endHeight = required.TargetHeight + 1
 	}
-	if page.Events, err = run.listEvents(ctx, view.ListProvenEvents, wallet, start.Position, endHeight, pageSize+1); err != nil {
+	remaining := claim.Range{From: start.getBound(), End: claim.Bound{Height: endHeight}}
+	if page.Events, err = e.proven.ListEvents(view, e.newProvenQuery(ctx, wallet, required.Filter, pageSize+1, remaining)); err != nil {
 		return page, err
 	}
 	if len(page.Events) > pageSize {
@@ -104,7 +104,7 @@ func (e *evaluation) addCoverage(ctx context.Context, page *HistoryPage, wallet 
 		return err
 	}
 	// Within the epochs of start the proven events only grow, so an equal count means equal events.
-	eventCount, err := e.countEvents(ctx, wallet, start.Position)
+	eventCount, err := e.countEvents(ctx, wallet, start.getBound())
 	if err != nil {
 		return err
 	}
@@ -122,16 +122,19 @@ func (e *evaluation) addCoverage(ctx context.Context, page *HistoryPage, wallet 
 }
 
 // countEvents returns the number of the proven events from the policy's first height to below end.
-func (e *evaluation) countEvents(ctx context.Context, wallet common.Address, end ledger.Position) (eventCount uint64, _ error) {
-	for start := (ledger.Position{Height: e.policy.FirstHeight}); comparePositions(start, end) < 0; eventCount += countBatchSize {
-		events, err := e.listEvents(ctx, e.view.ListEventPositions, wallet, start, end.Height+1, countBatchSize+1)
-		events = slices.DeleteFunc(events, func(event ledger.Event) bool { return comparePositions(event.Position, end) >= 0 })
-		if err != nil || len(events) <= countBatchSize {
-			return eventCount + uint64(len(events)), err
+func (e *evaluation) countEvents(ctx context.Context, wallet common.Address, end claim.Bound) (eventCount uint64, _ error) {
+	for from := (claim.Bound{Height: e.policy.FirstHeight}); from.IsBefore(end); eventCount += countBatchSize {
+		positions, err := e.proven.ListPositions(e.view, e.newProvenQuery(ctx, wallet, e.policy.Filter, countBatchSize+1, claim.Range{From: from, End: end}))
+		if err != nil || len(positions) <= countBatchSize {
+			return eventCount + uint64(len(positions)), err
 		}
-		start = events[countBatchSize].Position
+		from = positions[countBatchSize]
 	}
 	return eventCount, nil
+}
+
+func (c *HistoryCursor) getBound() claim.Bound {
+	return claim.Bound{Height: c.Height, LogIndex: c.LogIndex}
 }
 
 func (e *evaluation) newHistoryCursor(start ledger.Position) *HistoryCursor {
@@ -153,131 +156,4 @@ func (e *evaluation) addCompleteRanges(page *HistoryPage, fromHeight, endHeight 
 		}
 	}
 	return err
-}
-
-// comparePositions ignores the transaction index, which the start of a page lacks.
-func comparePositions(left, right ledger.Position) int {
-	return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.LogIndex, right.LogIndex))
-}
-
-// indexReader is View.ListProvenEvents or View.ListEventPositions.
-type indexReader func(
-	wallet common.Address, query registry.EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
-) ([]ledger.Event, error)
-
-// memberSpans has the spans whose members listEvents has yet to read.
-type memberSpans struct {
-	// ordered lets a page end without the bodies that start after it. overflow is a stack of the spans for which it had no room.
-	// They are read first, so it has a few for each level of groups.
-	ordered  spanHeap
-	overflow []*span
-}
-
-// addSpans adds those of spans that have members and reach fromHeight.
-func (m *memberSpans) addSpans(run *evaluation, spans []span, fromHeight uint64) {
-	for i := range spans {
-		next := &spans[i]
-		if !next.HasMembers || next.ThroughHeight < fromHeight {
-			continue
-		}
-		if next.isTransient {
-			next = new(*next) // A pointer into spans would retain all of them.
-		}
-		if run.reserveSpans(4*m.ordered.Len()) == nil {
-			heap.Push(&m.ordered, next)
-		} else {
-			m.overflow = append(m.overflow, next)
-		}
-	}
-}
-
-// popSpan removes the next span that starts below endHeight, or returns nil.
-func (m *memberSpans) popSpan(endHeight uint64) (next *span) {
-	for last := len(m.overflow) - 1; last >= 0; last-- {
-		if next, m.overflow = m.overflow[last], m.overflow[:last]; next.FromHeight < endHeight {
-			return next
-		}
-	}
-	if m.ordered.Len() == 0 || m.ordered.spans[0].FromHeight >= endHeight {
-		return nil
-	}
-	return heap.Pop(&m.ordered).(*span)
-}
-
-// listEvents returns the first maxCount proven events from start to below endHeight. The state indexes every omission and
-// every member of a series claim, but only the last members of a claim on a wallet, whose body has the others.
-func (e *evaluation) listEvents(
-	ctx context.Context, readIndex indexReader, wallet common.Address, start ledger.Position, endHeight uint64, maxCount int,
-) ([]ledger.Event, error) {
-	events, err := readIndex(wallet, e.query, start, endHeight-1, maxCount, func() error { return e.recordWork(workPerYield / 16) })
-	candidates, loadedRoots := memberSpans{ordered: spanHeap{compare: compareStarts}}, make(map[common.Hash]bool)
-	var deletedSpans []span
-	if err == nil {
-		err = e.view.VisitDeletedSpans(wallet, e.yield, func(stored *registry.Span) error { return e.appendSpan(&deletedSpans, stored) })
-		candidates.addSpans(e, deletedSpans, start.Height)
-	}
-	defer func() { e.spanCount -= len(deletedSpans) }()
-	for candidates.addSpans(e, e.walletSpans, start.Height); err == nil; {
-		if len(events) == maxCount {
-			endHeight = events[maxCount-1].Height + 1
-		}
-		next := candidates.popSpan(endHeight)
-		if next == nil {
-			break
-		}
-		if !e.overlapsEventRanges(next.FromHeight, next.ThroughHeight) {
-			continue
-		}
-		if next.IsGroup() {
-			var children []span
-			children, err = e.readChildren(next)
-			candidates.addSpans(e, children, start.Height)
-			continue
-		}
-		var members []ledger.Event
-		members, err = e.readSpan(ctx, next, loadedRoots)
-		members = slices.DeleteFunc(members, func(event ledger.Event) bool {
-			return comparePositions(event.Position, start) < 0 || event.Height >= endHeight || !e.overlapsEventRanges(event.Height, event.Height) ||
-				e.view.IsRevoked(&next.Span, event.Height) || !e.policy.Filter.Matches(&event, &wallet)
-		})
-		events = mergeEvents(events, members, maxCount)
-	}
-	return events, err
-}
-
-// mergeEvents returns the first maxCount distinct events of events and added, which both ascend. It may modify events.
-func mergeEvents(events, added []ledger.Event, maxCount int) []ledger.Event {
-	compareEvents := func(left, right ledger.Event) int { return comparePositions(left.Position, right.Position) }
-	knownCount := len(events)
-	for _, event := range added[:min(len(added), maxCount)] {
-		if _, isKnown := slices.BinarySearchFunc(events[:knownCount], event, compareEvents); !isKnown {
-			events = append(events, event.Clone()) // A member aliases its body, which a request must not retain while it yields.
-		}
-	}
-	if len(events) > knownCount {
-		slices.SortFunc(events, compareEvents)
-	}
-	return events[:min(len(events), maxCount)]
-}
-
-// readSpan returns the members of a claim unless their root is in loadedRoots. A claim
-// without a term of the policy counts too, because an event can have the wallet in two slots.
-func (e *evaluation) readSpan(ctx context.Context, next *span, loadedRoots map[common.Hash]bool) ([]ledger.Event, error) {
-	filter, err := e.view.GetFilter(next.FilterID)
-	if err := cmp.Or(err, e.yield()); err != nil || !e.query.SharesEventKind(filter) {
-		return nil, err
-	}
-	body, err := e.view.GetBody(next.LastSequence)
-	if err != nil || body.MemberCount == 0 || loadedRoots[body.MembersRoot] {
-		return nil, err
-	}
-	if len(loadedRoots) == maxLoadedRoots {
-		clear(loadedRoots)
-	}
-	loadedRoots[body.MembersRoot] = !e.view.IsRevoked(&next.Span, next.ThroughHeight)
-	members, err := e.loadMembers(ctx, body)
-	if err != nil {
-		return nil, err
-	}
-	return members.Decode()
 }

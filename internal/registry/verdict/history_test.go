@@ -147,7 +147,7 @@ func TestHistoryHasEveryMemberOfAClaimThatEndsAtThePage(t *testing.T) {
 
 func TestHistoryLoadsOnlyTheBodiesThatItNeeds(t *testing.T) {
 	state, other := registrytest.New(t), claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}
-	state.AddBlocks(5, liquidation, ledgertest.NewEvent(other, registrytest.Borrower))
+	state.AddBlocks(5, liquidation, liquidation, ledgertest.NewEvent(other, registrytest.Borrower))
 	for _, height := range []uint64{0, 2, 2, 3} {
 		state.Seal(state.NewClaim(height, height))
 	}
@@ -162,13 +162,13 @@ func TestHistoryLoadsOnlyTheBodiesThatItNeeds(t *testing.T) {
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: 1, TargetHeight: 2}
 	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, 10)
 	require.NoError(t, err)
-	require.Equal(t, []int{1, 1}, []int{len(page.Events), loadCount})
+	require.Equal(t, []int{2, 1}, []int{len(page.Events), loadCount})
 }
 
 func TestHistoryPageLoadsABoundedNumberOfBodies(t *testing.T) {
 	const claimCount, pageSize = 2500, 10
 	state, loadCount := registrytest.New(t), 0
-	state.AddBlocks(claimCount, liquidation)
+	state.AddBlocks(claimCount, liquidation, liquidation) // The state indexes only the second of each block.
 	for height := range uint64(claimCount) {
 		state.Seal(state.NewClaim(height, height))
 	}
@@ -180,5 +180,5 @@ func TestHistoryPageLoadsABoundedNumberOfBodies(t *testing.T) {
 	start := verdict.HistoryCursor{Position: ledger.Position{Height: 1000}, RegistryEpoch: state.View().Epoch()}
 	page, err := evaluator.ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, start, pageSize)
 	require.NoError(t, err)
-	require.Equal(t, []int{pageSize, pageSize + 1}, []int{len(page.Events), loadCount})
+	require.Equal(t, []int{pageSize, pageSize/2 + 1}, []int{len(page.Events), loadCount})
 }

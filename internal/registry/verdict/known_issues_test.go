@@ -114,21 +114,6 @@ func TestKnownIssueMixedPartialFiltersCostTimeForEachClaim(t *testing.T) {
 	require.Greater(t, yieldCount, 3*countYields("nested partial filter", 4000))
 }
 
-// Expected to fail: the work of the check before a signature does not grow in proportion to a third party's claims on the wallet.
-func TestKnownIssueOverlappingClaimsSlowTheOmissionCheck(t *testing.T) {
-	const claimCount = 50
-	state, loader := registrytest.New(t), new(recordingLoader)
-	state.AddBlocks(claimCount, liquidation)
-	for height := range uint64(claimCount) {
-		state.Seal(state.NewClaim(0, height))
-	}
-	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: claimCount - 1}
-	page, err := verdict.NewEvaluator(loader.loadMembers).ReadHistory(t.Context(), state.View(), required, registrytest.Borrower, verdict.HistoryCursor{}, claimCount)
-	require.NoError(t, err)
-	require.Len(t, page.Events, claimCount)
-	require.Len(t, loader.bodies, claimCount)
-}
-
 // Expected to fail: single reads give one verdict while no claim changes and the challenge clock keeps pace with the lender's.
 func TestKnownIssueVerdictAlternatesNearClaimDeadline(t *testing.T) {
 	const stepMs = 500

@@ -17,6 +17,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/provenset"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -36,6 +37,8 @@ type Evaluator struct {
 	lastSeries       atomic.Pointer[seriesCoverage]
 	heads            headTracker
 	loadMembers      MemberLoader
+	// proven is nil before UseProvenSet.
+	proven *provenset.Set
 }
 
 // NewEvaluator returns an Evaluator with empty caches. No verdict with a tail is clean before a call of RecordHead.

@@ -220,7 +220,7 @@ func (*Consistency_Stale) isConsistency_Level() {}
 // MultiplexRequest has at most 64 KiB.
 type MultiplexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "SubmitClaim", "GetVerdict", "GetGaps" or "GetRegistry".
+	// "SubmitClaim", "GetVerdict", "GetGaps", "ListRequiredMembers" or "GetRegistry".
 	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
 	// At most 256 requests of that method in binary protobuf, of at most 16 KiB each.
 	Requests      [][]byte `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -3598,7 +3598,7 @@ type GetGapsResponse struct {
 	// The heights at which at least one term lacks coverage, ascending and not adjacent. If there are over 16 ranges, the
 	// 16th spans the rest.
 	Ranges []*HeightRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// The first 64 matching events in those ranges that are already proven; GetHistory has the rest. A claim that omits one is false.
+	// The first 64 matching events in those ranges that are already proven; ListRequiredMembers has the rest. A claim that omits one is false.
 	ProvenPositions []*Position `protobuf:"bytes,3,rep,name=proven_positions,json=provenPositions,proto3" json:"proven_positions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -3655,6 +3655,130 @@ func (x *GetGapsResponse) GetProvenPositions() []*Position {
 	return nil
 }
 
+type ListRequiredMembersRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// It must have a subject.
+	Scope         *Scope `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequiredMembersRequest) Reset() {
+	*x = ListRequiredMembersRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequiredMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequiredMembersRequest) ProtoMessage() {}
+
+func (x *ListRequiredMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequiredMembersRequest.ProtoReflect.Descriptor instead.
+func (*ListRequiredMembersRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ListRequiredMembersRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *ListRequiredMembersRequest) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// ListRequiredMembersResponse has one element of each list for each event, in ascending order. It ends after 10,001 events,
+// which no claim can list.
+type ListRequiredMembersResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Heights     []uint64               `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	LogIndexes  []uint32               `protobuf:"varint,3,rep,packed,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty"`
+	// The length of each list. It is always present, and encoded last, so that a client detects a truncated response.
+	EventCount    *uint32 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3,oneof" json:"event_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequiredMembersResponse) Reset() {
+	*x = ListRequiredMembersResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequiredMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequiredMembersResponse) ProtoMessage() {}
+
+func (x *ListRequiredMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequiredMembersResponse.ProtoReflect.Descriptor instead.
+func (*ListRequiredMembersResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ListRequiredMembersResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ListRequiredMembersResponse) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *ListRequiredMembersResponse) GetLogIndexes() []uint32 {
+	if x != nil {
+		return x.LogIndexes
+	}
+	return nil
+}
+
+func (x *ListRequiredMembersResponse) GetEventCount() uint32 {
+	if x != nil && x.EventCount != nil {
+		return *x.EventCount
+	}
+	return 0
+}
+
 type GetHistoryRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -3671,7 +3795,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3807,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3820,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetHistoryRequest) GetConsistency() *Consistency {
@@ -3746,7 +3870,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3882,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3895,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HistoryEvent) GetEvent() *Event {
@@ -3822,7 +3946,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3958,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3971,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetHistoryResponse) GetCommitIndex() uint64 {
@@ -3929,7 +4053,7 @@ type StreamVerdictsRequest struct {
 
 func (x *StreamVerdictsRequest) Reset() {
 	*x = StreamVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4065,7 @@ func (x *StreamVerdictsRequest) String() string {
 func (*StreamVerdictsRequest) ProtoMessage() {}
 
 func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4078,7 @@ func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StreamVerdictsRequest) GetWallets() []string {
@@ -4001,7 +4125,7 @@ type VerdictChange struct {
 
 func (x *VerdictChange) Reset() {
 	*x = VerdictChange{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4137,7 @@ func (x *VerdictChange) String() string {
 func (*VerdictChange) ProtoMessage() {}
 
 func (x *VerdictChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4150,7 @@ func (x *VerdictChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictChange.ProtoReflect.Descriptor instead.
 func (*VerdictChange) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VerdictChange) GetWallets() []string {
@@ -4104,7 +4228,7 @@ type StreamVerdictsResponse struct {
 
 func (x *StreamVerdictsResponse) Reset() {
 	*x = StreamVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4240,7 @@ func (x *StreamVerdictsResponse) String() string {
 func (*StreamVerdictsResponse) ProtoMessage() {}
 
 func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4253,7 @@ func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StreamVerdictsResponse) GetCommitIndex() uint64 {
@@ -4175,7 +4299,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4311,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4324,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
 }
 
 type GetReplicaStatusResponse struct {
@@ -4234,7 +4358,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4370,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4383,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -4379,7 +4503,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4515,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4528,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -4433,7 +4557,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4569,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4582,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -4491,7 +4615,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4627,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4640,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -4558,7 +4682,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4694,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4707,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -4630,7 +4754,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4766,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4779,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -4990,7 +5114,18 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
-	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\xc6\x01\n" +
+	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"x\n" +
+	"\x1aListRequiredMembersRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12#\n" +
+	"\x05scope\x18\x02 \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xb1\x01\n" +
+	"\x1bListRequiredMembersResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x18\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x1f\n" +
+	"\vlog_indexes\x18\x03 \x03(\rR\n" +
+	"logIndexes\x12$\n" +
+	"\vevent_count\x18\x04 \x01(\rH\x00R\n" +
+	"eventCount\x88\x01\x01B\x0e\n" +
+	"\f_event_count\"\xc6\x01\n" +
 	"\x11GetHistoryRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
@@ -5088,7 +5223,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xcb\x13\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xb0\x14\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -5117,7 +5252,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"GetVerdict\x12\x19.bcr.v1.GetVerdictRequest\x1a\x1a.bcr.v1.GetVerdictResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\x11ListVerdictClaims\x12 .bcr.v1.ListVerdictClaimsRequest\x1a!.bcr.v1.ListVerdictClaimsResponse\"\x03\x90\x02\x01\x12?\n" +
-	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12c\n" +
+	"\x13ListRequiredMembers\x12\".bcr.v1.ListRequiredMembersRequest\x1a#.bcr.v1.ListRequiredMembersResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"GetHistory\x12\x19.bcr.v1.GetHistoryRequest\x1a\x1a.bcr.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12E\n" +
@@ -5141,253 +5277,260 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_bcr_v1_registry_proto_goTypes = []any{
-	(EventMark)(0),                    // 0: bcr.v1.EventMark
-	(ReplicaRole)(0),                  // 1: bcr.v1.ReplicaRole
-	(*Consistency)(nil),               // 2: bcr.v1.Consistency
-	(*MultiplexRequest)(nil),          // 3: bcr.v1.MultiplexRequest
-	(*MultiplexResponse)(nil),         // 4: bcr.v1.MultiplexResponse
-	(*CallResult)(nil),                // 5: bcr.v1.CallResult
-	(*SubmitClaimRequest)(nil),        // 6: bcr.v1.SubmitClaimRequest
-	(*SubmitClaimResponse)(nil),       // 7: bcr.v1.SubmitClaimResponse
-	(*RefuteRequest)(nil),             // 8: bcr.v1.RefuteRequest
-	(*RefuteResponse)(nil),            // 9: bcr.v1.RefuteResponse
-	(*SubmitEvidenceRequest)(nil),     // 10: bcr.v1.SubmitEvidenceRequest
-	(*SubmitEvidenceResponse)(nil),    // 11: bcr.v1.SubmitEvidenceResponse
-	(*SubmitTransferRequest)(nil),     // 12: bcr.v1.SubmitTransferRequest
-	(*SubmitTransferResponse)(nil),    // 13: bcr.v1.SubmitTransferResponse
-	(*ReportSweepRequest)(nil),        // 14: bcr.v1.ReportSweepRequest
-	(*ReportSweepResponse)(nil),       // 15: bcr.v1.ReportSweepResponse
-	(*SubmitCheckpointRequest)(nil),   // 16: bcr.v1.SubmitCheckpointRequest
-	(*SubmitCheckpointResponse)(nil),  // 17: bcr.v1.SubmitCheckpointResponse
-	(*SubmitConflictRequest)(nil),     // 18: bcr.v1.SubmitConflictRequest
-	(*SubmitConflictResponse)(nil),    // 19: bcr.v1.SubmitConflictResponse
-	(*SubmitRotationRequest)(nil),     // 20: bcr.v1.SubmitRotationRequest
-	(*SubmitRotationResponse)(nil),    // 21: bcr.v1.SubmitRotationResponse
-	(*GetRegistryRequest)(nil),        // 22: bcr.v1.GetRegistryRequest
-	(*WatcherProgress)(nil),           // 23: bcr.v1.WatcherProgress
-	(*GetRegistryResponse)(nil),       // 24: bcr.v1.GetRegistryResponse
-	(*ListSeriesRequest)(nil),         // 25: bcr.v1.ListSeriesRequest
-	(*ListSeriesResponse)(nil),        // 26: bcr.v1.ListSeriesResponse
-	(*UnfreezeRecord)(nil),            // 27: bcr.v1.UnfreezeRecord
-	(*GetCheckpointRequest)(nil),      // 28: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 29: bcr.v1.GetCheckpointResponse
-	(*GetBlockTimesRequest)(nil),      // 30: bcr.v1.GetBlockTimesRequest
-	(*GetBlockTimesResponse)(nil),     // 31: bcr.v1.GetBlockTimesResponse
-	(*GetClaimRequest)(nil),           // 32: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),          // 33: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),         // 34: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),        // 35: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),        // 36: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),       // 37: bcr.v1.ListMembersResponse
-	(*StreamMembersRequest)(nil),      // 38: bcr.v1.StreamMembersRequest
-	(*StreamMembersResponse)(nil),     // 39: bcr.v1.StreamMembersResponse
-	(*GetBodyRequest)(nil),            // 40: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),           // 41: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),    // 42: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),               // 43: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),              // 44: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),   // 45: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),         // 46: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),        // 47: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),          // 48: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),         // 49: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),         // 50: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),        // 51: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),   // 52: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),  // 53: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),  // 54: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil), // 55: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),            // 56: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),           // 57: bcr.v1.GetGapsResponse
-	(*GetHistoryRequest)(nil),         // 58: bcr.v1.GetHistoryRequest
-	(*HistoryEvent)(nil),              // 59: bcr.v1.HistoryEvent
-	(*GetHistoryResponse)(nil),        // 60: bcr.v1.GetHistoryResponse
-	(*StreamVerdictsRequest)(nil),     // 61: bcr.v1.StreamVerdictsRequest
-	(*VerdictChange)(nil),             // 62: bcr.v1.VerdictChange
-	(*StreamVerdictsResponse)(nil),    // 63: bcr.v1.StreamVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),   // 64: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),  // 65: bcr.v1.GetReplicaStatusResponse
-	(*StreamDecisionsRequest)(nil),    // 66: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),   // 67: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),        // 68: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),               // 69: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),       // 70: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),               // 71: bcr.v1.ErrorReport
-	(*Claim)(nil),                     // 72: bcr.v1.Claim
-	(*EventProof)(nil),                // 73: bcr.v1.EventProof
-	(*Settlement)(nil),                // 74: bcr.v1.Settlement
-	(*Transfer)(nil),                  // 75: bcr.v1.Transfer
-	(*Watermark)(nil),                 // 76: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),          // 77: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                  // 78: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),          // 79: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                // 80: bcr.v1.Checkpoint
-	(*Limits)(nil),                    // 81: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),        // 82: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                    // 83: bcr.v1.Series
-	(*AttestorSet)(nil),               // 84: bcr.v1.AttestorSet
-	(*SealedClaim)(nil),               // 85: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                  // 86: bcr.v1.ClaimStatus
-	(*Event)(nil),                     // 87: bcr.v1.Event
-	(*Position)(nil),                  // 88: bcr.v1.Position
-	(*Policy)(nil),                    // 89: bcr.v1.Policy
-	(*Verdict)(nil),                   // 90: bcr.v1.Verdict
-	(*HeightRange)(nil),               // 91: bcr.v1.HeightRange
-	(VerdictKind)(0),                  // 92: bcr.v1.VerdictKind
-	(VerdictReason)(0),                // 93: bcr.v1.VerdictReason
-	(*Replica)(nil),                   // 94: bcr.v1.Replica
-	(*Cursor)(nil),                    // 95: bcr.v1.Cursor
-	(*Decision)(nil),                  // 96: bcr.v1.Decision
-	(*GetHealthRequest)(nil),          // 97: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),    // 98: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),         // 99: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),   // 100: bcr.v1.ReportReadinessResponse
+	(EventMark)(0),                      // 0: bcr.v1.EventMark
+	(ReplicaRole)(0),                    // 1: bcr.v1.ReplicaRole
+	(*Consistency)(nil),                 // 2: bcr.v1.Consistency
+	(*MultiplexRequest)(nil),            // 3: bcr.v1.MultiplexRequest
+	(*MultiplexResponse)(nil),           // 4: bcr.v1.MultiplexResponse
+	(*CallResult)(nil),                  // 5: bcr.v1.CallResult
+	(*SubmitClaimRequest)(nil),          // 6: bcr.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),         // 7: bcr.v1.SubmitClaimResponse
+	(*RefuteRequest)(nil),               // 8: bcr.v1.RefuteRequest
+	(*RefuteResponse)(nil),              // 9: bcr.v1.RefuteResponse
+	(*SubmitEvidenceRequest)(nil),       // 10: bcr.v1.SubmitEvidenceRequest
+	(*SubmitEvidenceResponse)(nil),      // 11: bcr.v1.SubmitEvidenceResponse
+	(*SubmitTransferRequest)(nil),       // 12: bcr.v1.SubmitTransferRequest
+	(*SubmitTransferResponse)(nil),      // 13: bcr.v1.SubmitTransferResponse
+	(*ReportSweepRequest)(nil),          // 14: bcr.v1.ReportSweepRequest
+	(*ReportSweepResponse)(nil),         // 15: bcr.v1.ReportSweepResponse
+	(*SubmitCheckpointRequest)(nil),     // 16: bcr.v1.SubmitCheckpointRequest
+	(*SubmitCheckpointResponse)(nil),    // 17: bcr.v1.SubmitCheckpointResponse
+	(*SubmitConflictRequest)(nil),       // 18: bcr.v1.SubmitConflictRequest
+	(*SubmitConflictResponse)(nil),      // 19: bcr.v1.SubmitConflictResponse
+	(*SubmitRotationRequest)(nil),       // 20: bcr.v1.SubmitRotationRequest
+	(*SubmitRotationResponse)(nil),      // 21: bcr.v1.SubmitRotationResponse
+	(*GetRegistryRequest)(nil),          // 22: bcr.v1.GetRegistryRequest
+	(*WatcherProgress)(nil),             // 23: bcr.v1.WatcherProgress
+	(*GetRegistryResponse)(nil),         // 24: bcr.v1.GetRegistryResponse
+	(*ListSeriesRequest)(nil),           // 25: bcr.v1.ListSeriesRequest
+	(*ListSeriesResponse)(nil),          // 26: bcr.v1.ListSeriesResponse
+	(*UnfreezeRecord)(nil),              // 27: bcr.v1.UnfreezeRecord
+	(*GetCheckpointRequest)(nil),        // 28: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 29: bcr.v1.GetCheckpointResponse
+	(*GetBlockTimesRequest)(nil),        // 30: bcr.v1.GetBlockTimesRequest
+	(*GetBlockTimesResponse)(nil),       // 31: bcr.v1.GetBlockTimesResponse
+	(*GetClaimRequest)(nil),             // 32: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),            // 33: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),           // 34: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),          // 35: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),          // 36: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 37: bcr.v1.ListMembersResponse
+	(*StreamMembersRequest)(nil),        // 38: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),       // 39: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),              // 40: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),             // 41: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),      // 42: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),                 // 43: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),                // 44: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),     // 45: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),           // 46: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),          // 47: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),            // 48: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),           // 49: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),           // 50: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),          // 51: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),     // 52: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),    // 53: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),    // 54: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil),   // 55: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),              // 56: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),             // 57: bcr.v1.GetGapsResponse
+	(*ListRequiredMembersRequest)(nil),  // 58: bcr.v1.ListRequiredMembersRequest
+	(*ListRequiredMembersResponse)(nil), // 59: bcr.v1.ListRequiredMembersResponse
+	(*GetHistoryRequest)(nil),           // 60: bcr.v1.GetHistoryRequest
+	(*HistoryEvent)(nil),                // 61: bcr.v1.HistoryEvent
+	(*GetHistoryResponse)(nil),          // 62: bcr.v1.GetHistoryResponse
+	(*StreamVerdictsRequest)(nil),       // 63: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),               // 64: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),      // 65: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),     // 66: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),    // 67: bcr.v1.GetReplicaStatusResponse
+	(*StreamDecisionsRequest)(nil),      // 68: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),     // 69: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),          // 70: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),                 // 71: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),         // 72: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),                 // 73: bcr.v1.ErrorReport
+	(*Claim)(nil),                       // 74: bcr.v1.Claim
+	(*EventProof)(nil),                  // 75: bcr.v1.EventProof
+	(*Settlement)(nil),                  // 76: bcr.v1.Settlement
+	(*Transfer)(nil),                    // 77: bcr.v1.Transfer
+	(*Watermark)(nil),                   // 78: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),            // 79: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                    // 80: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),            // 81: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                  // 82: bcr.v1.Checkpoint
+	(*Limits)(nil),                      // 83: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),          // 84: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                      // 85: bcr.v1.Series
+	(*AttestorSet)(nil),                 // 86: bcr.v1.AttestorSet
+	(*SealedClaim)(nil),                 // 87: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                    // 88: bcr.v1.ClaimStatus
+	(*Event)(nil),                       // 89: bcr.v1.Event
+	(*Position)(nil),                    // 90: bcr.v1.Position
+	(*Policy)(nil),                      // 91: bcr.v1.Policy
+	(*Verdict)(nil),                     // 92: bcr.v1.Verdict
+	(*HeightRange)(nil),                 // 93: bcr.v1.HeightRange
+	(*Scope)(nil),                       // 94: bcr.v1.Scope
+	(VerdictKind)(0),                    // 95: bcr.v1.VerdictKind
+	(VerdictReason)(0),                  // 96: bcr.v1.VerdictReason
+	(*Replica)(nil),                     // 97: bcr.v1.Replica
+	(*Cursor)(nil),                      // 98: bcr.v1.Cursor
+	(*Decision)(nil),                    // 99: bcr.v1.Decision
+	(*GetHealthRequest)(nil),            // 100: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),      // 101: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),           // 102: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),     // 103: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	5,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	71,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	72,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	73,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	74,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	73,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	75,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	76,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	77,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	77,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	77,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	78,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	73,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	74,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	75,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	76,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	75,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	77,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	78,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	79,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	79,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	79,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	80,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	2,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	79,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	80,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	81,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	81,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	82,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	83,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	23,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	82,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	84,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	2,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	83,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	80,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	85,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	82,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	27,  // 21: bcr.v1.ListSeriesResponse.unfreezes:type_name -> bcr.v1.UnfreezeRecord
-	84,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
+	86,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
 	2,   // 23: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	77,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	78,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	79,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	80,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	2,   // 26: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	87,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	2,   // 28: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	85,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	88,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	87,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	2,   // 31: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	89,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	2,   // 33: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	89,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
 	2,   // 35: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
 	2,   // 36: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	87,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	90,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	89,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
 	43,  // 39: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
 	43,  // 40: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
 	44,  // 41: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	2,   // 42: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	2,   // 43: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	2,   // 44: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	90,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	91,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	92,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	2,   // 47: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	90,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	91,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	92,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
 	2,   // 50: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 51: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	91,  // 51: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
 	2,   // 52: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 53: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	91,  // 54: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	88,  // 55: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
-	2,   // 56: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 57: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	87,  // 58: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	0,   // 59: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
-	59,  // 60: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	91,  // 61: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	89,  // 62: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	92,  // 63: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	93,  // 64: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	87,  // 65: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	62,  // 66: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	1,   // 67: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	94,  // 68: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	94,  // 69: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	95,  // 70: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	96,  // 71: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	69,  // 72: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	6,   // 73: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	8,   // 74: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	10,  // 75: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	12,  // 76: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	14,  // 77: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	16,  // 78: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	18,  // 79: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	20,  // 80: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	22,  // 81: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	25,  // 82: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	28,  // 83: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	30,  // 84: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	32,  // 85: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	34,  // 86: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	36,  // 87: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	38,  // 88: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	40,  // 89: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	42,  // 90: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	46,  // 91: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	48,  // 92: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	50,  // 93: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	52,  // 94: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	54,  // 95: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	56,  // 96: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	58,  // 97: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	64,  // 98: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	97,  // 99: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	98,  // 100: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	3,   // 101: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	66,  // 102: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	61,  // 103: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	68,  // 104: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	7,   // 105: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	9,   // 106: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	11,  // 107: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	13,  // 108: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	15,  // 109: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	17,  // 110: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	19,  // 111: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	21,  // 112: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	24,  // 113: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	26,  // 114: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	29,  // 115: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	31,  // 116: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	33,  // 117: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	35,  // 118: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	37,  // 119: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	39,  // 120: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	41,  // 121: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	45,  // 122: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	47,  // 123: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	49,  // 124: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	51,  // 125: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	53,  // 126: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	55,  // 127: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	57,  // 128: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	60,  // 129: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	65,  // 130: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	99,  // 131: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	100, // 132: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	4,   // 133: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	67,  // 134: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	63,  // 135: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	70,  // 136: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	105, // [105:137] is the sub-list for method output_type
-	73,  // [73:105] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	91,  // 53: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	93,  // 54: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	90,  // 55: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	2,   // 56: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	94,  // 57: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
+	2,   // 58: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	91,  // 59: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	89,  // 60: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	0,   // 61: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
+	61,  // 62: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	93,  // 63: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	91,  // 64: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	95,  // 65: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	96,  // 66: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	89,  // 67: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	64,  // 68: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	1,   // 69: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	97,  // 70: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	97,  // 71: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	98,  // 72: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	99,  // 73: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	71,  // 74: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	6,   // 75: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	8,   // 76: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	10,  // 77: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	12,  // 78: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	14,  // 79: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	16,  // 80: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	18,  // 81: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	20,  // 82: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	22,  // 83: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	25,  // 84: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	28,  // 85: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	30,  // 86: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	32,  // 87: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	34,  // 88: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	36,  // 89: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	38,  // 90: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	40,  // 91: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	42,  // 92: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	46,  // 93: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	48,  // 94: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	50,  // 95: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	52,  // 96: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	54,  // 97: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	56,  // 98: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	58,  // 99: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
+	60,  // 100: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	66,  // 101: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	100, // 102: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	101, // 103: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	3,   // 104: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	68,  // 105: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	63,  // 106: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	70,  // 107: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	7,   // 108: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	9,   // 109: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	11,  // 110: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	13,  // 111: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	15,  // 112: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	17,  // 113: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	19,  // 114: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	21,  // 115: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	24,  // 116: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	26,  // 117: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	29,  // 118: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	31,  // 119: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	33,  // 120: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	35,  // 121: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	37,  // 122: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	39,  // 123: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	41,  // 124: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	45,  // 125: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	47,  // 126: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	49,  // 127: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	51,  // 128: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	53,  // 129: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	55,  // 130: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	57,  // 131: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	59,  // 132: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
+	62,  // 133: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	67,  // 134: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	102, // 135: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	103, // 136: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	4,   // 137: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	69,  // 138: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	65,  // 139: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	72,  // 140: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	108, // [108:141] is the sub-list for method output_type
+	75,  // [75:108] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -5409,13 +5552,14 @@ func file_bcr_v1_registry_proto_init() {
 	file_bcr_v1_registry_proto_msgTypes[28].OneofWrappers = []any{}
 	file_bcr_v1_registry_proto_msgTypes[29].OneofWrappers = []any{}
 	file_bcr_v1_registry_proto_msgTypes[32].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -102,6 +102,9 @@ const (
 	RegistryServiceListVerdictClaimsProcedure = "/bcr.v1.RegistryService/ListVerdictClaims"
 	// RegistryServiceGetGapsProcedure is the fully-qualified name of the RegistryService's GetGaps RPC.
 	RegistryServiceGetGapsProcedure = "/bcr.v1.RegistryService/GetGaps"
+	// RegistryServiceListRequiredMembersProcedure is the fully-qualified name of the RegistryService's
+	// ListRequiredMembers RPC.
+	RegistryServiceListRequiredMembersProcedure = "/bcr.v1.RegistryService/ListRequiredMembers"
 	// RegistryServiceGetHistoryProcedure is the fully-qualified name of the RegistryService's
 	// GetHistory RPC.
 	RegistryServiceGetHistoryProcedure = "/bcr.v1.RegistryService/GetHistory"
@@ -167,6 +170,9 @@ type RegistryServiceClient interface {
 	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
 	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
+	// Returns the events of a scope that are already proven. A claim that omits one is false, so call it between
+	// SourceService.PrepareClaim and the signature.
+	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
 	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
@@ -358,6 +364,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listRequiredMembers: connect.NewClient[v1.ListRequiredMembersRequest, v1.ListRequiredMembersResponse](
+			httpClient,
+			baseURL+RegistryServiceListRequiredMembersProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("ListRequiredMembers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getHistory: connect.NewClient[v1.GetHistoryRequest, v1.GetHistoryResponse](
 			httpClient,
 			baseURL+RegistryServiceGetHistoryProcedure,
@@ -415,38 +428,39 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // registryServiceClient implements RegistryServiceClient.
 type registryServiceClient struct {
-	submitClaim       *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
-	refute            *connect.Client[v1.RefuteRequest, v1.RefuteResponse]
-	submitEvidence    *connect.Client[v1.SubmitEvidenceRequest, v1.SubmitEvidenceResponse]
-	submitTransfer    *connect.Client[v1.SubmitTransferRequest, v1.SubmitTransferResponse]
-	reportSweep       *connect.Client[v1.ReportSweepRequest, v1.ReportSweepResponse]
-	submitCheckpoint  *connect.Client[v1.SubmitCheckpointRequest, v1.SubmitCheckpointResponse]
-	submitConflict    *connect.Client[v1.SubmitConflictRequest, v1.SubmitConflictResponse]
-	submitRotation    *connect.Client[v1.SubmitRotationRequest, v1.SubmitRotationResponse]
-	getRegistry       *connect.Client[v1.GetRegistryRequest, v1.GetRegistryResponse]
-	listSeries        *connect.Client[v1.ListSeriesRequest, v1.ListSeriesResponse]
-	getCheckpoint     *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
-	getBlockTimes     *connect.Client[v1.GetBlockTimesRequest, v1.GetBlockTimesResponse]
-	getClaim          *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
-	listClaims        *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
-	listMembers       *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
-	streamMembers     *connect.Client[v1.StreamMembersRequest, v1.StreamMembersResponse]
-	getBody           *connect.Client[v1.GetBodyRequest, v1.GetBodyResponse]
-	getAbsenceProof   *connect.Client[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse]
-	getBalance        *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
-	getSupply         *connect.Client[v1.GetSupplyRequest, v1.GetSupplyResponse]
-	getVerdict        *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
-	batchGetVerdicts  *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
-	listVerdictClaims *connect.Client[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse]
-	getGaps           *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
-	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
-	getReplicaStatus  *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
-	getHealth         *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
-	reportReadiness   *connect.Client[v1.ReportReadinessRequest, v1.ReportReadinessResponse]
-	multiplex         *connect.Client[v1.MultiplexRequest, v1.MultiplexResponse]
-	streamDecisions   *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
-	streamVerdicts    *connect.Client[v1.StreamVerdictsRequest, v1.StreamVerdictsResponse]
-	streamSweep       *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
+	submitClaim         *connect.Client[v1.SubmitClaimRequest, v1.SubmitClaimResponse]
+	refute              *connect.Client[v1.RefuteRequest, v1.RefuteResponse]
+	submitEvidence      *connect.Client[v1.SubmitEvidenceRequest, v1.SubmitEvidenceResponse]
+	submitTransfer      *connect.Client[v1.SubmitTransferRequest, v1.SubmitTransferResponse]
+	reportSweep         *connect.Client[v1.ReportSweepRequest, v1.ReportSweepResponse]
+	submitCheckpoint    *connect.Client[v1.SubmitCheckpointRequest, v1.SubmitCheckpointResponse]
+	submitConflict      *connect.Client[v1.SubmitConflictRequest, v1.SubmitConflictResponse]
+	submitRotation      *connect.Client[v1.SubmitRotationRequest, v1.SubmitRotationResponse]
+	getRegistry         *connect.Client[v1.GetRegistryRequest, v1.GetRegistryResponse]
+	listSeries          *connect.Client[v1.ListSeriesRequest, v1.ListSeriesResponse]
+	getCheckpoint       *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
+	getBlockTimes       *connect.Client[v1.GetBlockTimesRequest, v1.GetBlockTimesResponse]
+	getClaim            *connect.Client[v1.GetClaimRequest, v1.GetClaimResponse]
+	listClaims          *connect.Client[v1.ListClaimsRequest, v1.ListClaimsResponse]
+	listMembers         *connect.Client[v1.ListMembersRequest, v1.ListMembersResponse]
+	streamMembers       *connect.Client[v1.StreamMembersRequest, v1.StreamMembersResponse]
+	getBody             *connect.Client[v1.GetBodyRequest, v1.GetBodyResponse]
+	getAbsenceProof     *connect.Client[v1.GetAbsenceProofRequest, v1.GetAbsenceProofResponse]
+	getBalance          *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	getSupply           *connect.Client[v1.GetSupplyRequest, v1.GetSupplyResponse]
+	getVerdict          *connect.Client[v1.GetVerdictRequest, v1.GetVerdictResponse]
+	batchGetVerdicts    *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
+	listVerdictClaims   *connect.Client[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse]
+	getGaps             *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
+	listRequiredMembers *connect.Client[v1.ListRequiredMembersRequest, v1.ListRequiredMembersResponse]
+	getHistory          *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	getReplicaStatus    *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
+	getHealth           *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
+	reportReadiness     *connect.Client[v1.ReportReadinessRequest, v1.ReportReadinessResponse]
+	multiplex           *connect.Client[v1.MultiplexRequest, v1.MultiplexResponse]
+	streamDecisions     *connect.Client[v1.StreamDecisionsRequest, v1.StreamDecisionsResponse]
+	streamVerdicts      *connect.Client[v1.StreamVerdictsRequest, v1.StreamVerdictsResponse]
+	streamSweep         *connect.Client[v1.StreamSweepRequest, v1.StreamSweepResponse]
 }
 
 // SubmitClaim calls bcr.v1.RegistryService.SubmitClaim.
@@ -661,6 +675,15 @@ func (c *registryServiceClient) GetGaps(ctx context.Context, req *v1.GetGapsRequ
 	return nil, err
 }
 
+// ListRequiredMembers calls bcr.v1.RegistryService.ListRequiredMembers.
+func (c *registryServiceClient) ListRequiredMembers(ctx context.Context, req *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error) {
+	response, err := c.listRequiredMembers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetHistory calls bcr.v1.RegistryService.GetHistory.
 func (c *registryServiceClient) GetHistory(ctx context.Context, req *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
 	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
@@ -756,6 +779,9 @@ type RegistryServiceHandler interface {
 	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
 	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
+	// Returns the events of a scope that are already proven. A claim that omits one is false, so call it between
+	// SourceService.PrepareClaim and the signature.
+	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
 	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
@@ -943,6 +969,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceListRequiredMembersHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceListRequiredMembersProcedure,
+		svc.ListRequiredMembers,
+		connect.WithSchema(registryServiceMethods.ByName("ListRequiredMembers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetHistoryProcedure,
 		svc.GetHistory,
@@ -1045,6 +1078,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListVerdictClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetGapsProcedure:
 			registryServiceGetGapsHandler.ServeHTTP(w, r)
+		case RegistryServiceListRequiredMembersProcedure:
+			registryServiceListRequiredMembersHandler.ServeHTTP(w, r)
 		case RegistryServiceGetHistoryProcedure:
 			registryServiceGetHistoryHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
@@ -1164,6 +1199,10 @@ func (UnimplementedRegistryServiceHandler) ListVerdictClaims(context.Context, *v
 
 func (UnimplementedRegistryServiceHandler) GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetGaps is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.ListRequiredMembers is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// preparedRead answers a request that has passed the checks which need no state. A lag is measured back from now.
+type preparedRead func(ctx context.Context, view *registry.View, now time.Time) (proto.Message, error)
+
+// viewReader is readVerdicts or readWithoutHead.
+type viewReader func(context.Context, *Server, *bcrv1.Consistency, func(*registry.View, func() time.Time) (proto.Message, error)) (proto.Message, error)
+
+type readRequest[Request any] interface {
+	*Request
+	proto.Message
+	GetConsistency() *bcrv1.Consistency
+}
+
+// readWithoutHead is readVerdicts for a read that needs no confirmed head.
+func readWithoutHead(
+	ctx context.Context, s *Server, consistency *bcrv1.Consistency, read func(*registry.View, func() time.Time) (proto.Message, error),
+) (proto.Message, error) {
+	return readConsistent(ctx, s, consistency, func(view *registry.View) (proto.Message, error) { return read(view, time.Now) })
+}
+
+// serveRead answers one request by itself.
+func serveRead[Response proto.Message, Request interface{ GetConsistency() *bcrv1.Consistency }](
+	ctx context.Context, s *Server, request Request, prepare func(Request) (preparedRead, error), readView viewReader,
+) (response Response, _ error) {
+	read, err := prepare(request)
+	if err != nil {
+		return response, err
+	}
+	message, err := readView(ctx, s, request.GetConsistency(), func(view *registry.View, getTime func() time.Time) (proto.Message, error) {
+		return read(ctx, view, getTime())
+	})
+	response, _ = message.(Response) // It is nil after an error.
+	return response, err
+}
+
+type sharedCall struct {
+	multiplexedCall
+	read preparedRead
+}
+
+// newSharedReadHandler returns a batchHandler whose linearizable calls share one read barrier and one view.
+func newSharedReadHandler[Message any, Request readRequest[Message]](s *Server, prepare func(Request) (preparedRead, error), readView viewReader) batchHandler {
+	serveAlone := newUnaryHandler(func(ctx context.Context, request *Message) (proto.Message, error) {
+		return serveRead[proto.Message](ctx, s, Request(request), prepare, readView)
+	})
+	return func(ctx context.Context, calls []multiplexedCall) {
+		var others []multiplexedCall
+		shared := make([]sharedCall, 0, len(calls))
+		for _, call := range calls {
+			request, read := Request(new(Message)), preparedRead(nil)
+			err := httpserver.RecoverPanic(func() (err error) {
+				if err = call.decodeRequest(request); err == nil && isLinearizable(request.GetConsistency()) {
+					read, err = prepare(request)
+				}
+				return err
+			})
+			switch {
+			case err != nil:
+				call.respond(nil, err)
+			case read != nil:
+				shared = append(shared, sharedCall{call, read})
+			default:
+				others = append(others, call)
+			}
+		}
+		if len(others) > 0 {
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			tasks.Go(func() { serveAlone(ctx, others) })
+		}
+		if len(shared) > 0 {
+			s.serveSharedCalls(ctx, shared, readView)
+		}
+	}
+}
+
+func (s *Server) serveSharedCalls(ctx context.Context, calls []sharedCall, readView viewReader) {
+	refusal := httpserver.RecoverPanic(func() error {
+		_, err := readView(ctx, s, nil, func(view *registry.View, getTime func() time.Time) (unused proto.Message, _ error) {
+			evaluateCalls(calls, view, getTime())
+			calls = nil
+			return unused, nil
+		})
+		return err
+	})
+	for _, unanswered := range calls {
+		unanswered.respond(nil, refusal)
+	}
+}
+
+// evaluateCalls responds to calls on one goroutine, until one takes maxResultDelay. The later ones then run concurrently. As for
+// a unary call, the wait for other evaluations does not count against max_lag.
+func evaluateCalls(calls []sharedCall, view *registry.View, now time.Time) {
+	evaluateCall := func(call sharedCall) {
+		var response proto.Message
+		err := httpserver.RecoverPanic(func() (err error) {
+			response, err = call.read(call.ctx, view, now)
+			return err
+		})
+		call.respond(response, err)
+	}
+	finished := make(chan struct{})
+	for i, call := range calls {
+		timer := time.AfterFunc(maxResultDelay, func() {
+			defer close(finished)
+			var tasks sync.WaitGroup
+			for _, later := range calls[i+1:] {
+				tasks.Go(func() { evaluateCall(later) })
+			}
+			tasks.Wait()
+		})
+		if evaluateCall(call); !timer.Stop() {
+			<-finished
+			return
+		}
+	}
+}

@@ -1,0 +1,303 @@
+package provenset
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	// These bound the work of one update, for which it holds a view.
+	maxClaimsPerUpdate, maxMergedPerUpdate, maxRetriesPerUpdate = 4096, 1 << 19, 4096
+	// A claim with fewer than minSeparateMembers is small.
+	minSeparateMembers = 128
+	maxChunkLength     = 512
+)
+
+// updater changes a store. It commits its batch before it reads a wallet that the batch has changed.
+type updater struct {
+	*Set
+	view     *registry.View
+	reader   *cursor
+	batch    *pebble.Batch
+	changed  map[common.Address]bool
+	progress progress
+	// mergedCount is the number of the members that it has merged.
+	mergedCount  int
+	held, united []entry
+	encoded      []byte
+}
+
+// runUpdate commits what update has written, unless it fails. The store has whole claims in either case.
+func (s *Set) runUpdate(view *registry.View, update func(*updater) error) (err error) {
+	u := &updater{Set: s, view: view, batch: s.store.pebble.NewBatch(), changed: map[common.Address]bool{}, progress: s.store.progress}
+	defer u.batch.Close()
+	if err = update(u); err == nil {
+		err = u.commitBatch()
+	}
+	u.closeReader()
+	return err
+}
+
+func (u *updater) closeReader() {
+	if u.reader != nil {
+		u.reader.close()
+		u.reader = nil
+	}
+}
+
+func (u *updater) commitBatch() error {
+	if u.closeReader(); u.batch.Empty() && u.progress == u.store.progress {
+		return nil
+	}
+	u.putValue([]byte{byte(progressTable)}, u.progress.encode())
+	if err := u.store.guard.Err(); err != nil { // A failed read looks like an absent key.
+		return err
+	}
+	if err := u.store.recordFailure(u.batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	u.store.progress = u.progress
+	u.batch.Reset()
+	clear(u.changed)
+	return nil
+}
+
+func (u *updater) putValue(key, value []byte) { u.store.guard.Fail(u.batch.Set(key, value, nil)) }
+
+// beginChange makes u.reader current for wallet, which the caller may then change once.
+func (u *updater) beginChange(wallet common.Address) (err error) {
+	if u.changed[wallet] {
+		err = u.commitBatch()
+	}
+	if u.changed[wallet] = true; u.reader == nil && err == nil {
+		u.reader, err = u.store.newCursor()
+	}
+	return err
+}
+
+// addClaims indexes the next claims of view.
+func (s *Set) addClaims(view *registry.View) error {
+	outlines, err := view.ListOutlines(s.store.progress.lastSequence+1, maxClaimsPerUpdate)
+	if err != nil || len(outlines) == 0 {
+		return err
+	}
+	return s.runUpdate(view, func(u *updater) error {
+		for i := 0; i < len(outlines) && u.mergedCount < maxMergedPerUpdate; i++ {
+			if err := u.addClaim(&outlines[i]); err != nil {
+				return err
+			}
+			u.progress.lastSequence, u.progress.lastClaimID = outlines[i].Sequence, outlines[i].ID
+		}
+		return nil
+	})
+}
+
+func (u *updater) addClaim(outline *registry.ClaimOutline) error {
+	if outline.MemberCount == 0 {
+		return nil
+	}
+	if err := u.beginChange(outline.Wallet); err != nil {
+		return err
+	}
+	isSeparate, err := u.canStaySeparate(outline)
+	if err != nil {
+		return err
+	}
+	if isSeparate {
+		u.putValue(separateTable.makeOutlineKey(outline), encodeOutline(outline))
+		return nil
+	}
+	isMerged, err := u.mergeClaim(outline)
+	if !isMerged {
+		u.putValue(pendingTable.makeOutlineKey(outline), encodeOutline(outline))
+	}
+	return err
+}
+
+func (u *updater) canStaySeparate(outline *registry.ClaimOutline) (bool, error) {
+	if outline.MemberCount < minSeparateMembers {
+		return !u.reader.seekKey(separateTable.makeKey(outline.Wallet)), nil
+	}
+	if !u.reader.seekKey(separateTable.makeKey(outline.Wallet, outline.FromHeight)) {
+		return true, nil
+	}
+	next, err := u.reader.readOutline()
+	return err == nil && next.FromHeight > outline.ThroughHeight, err
+}
+
+// mergeRequestedClaims merges the separate claims that queries have asked for.
+func (s *Set) mergeRequestedClaims(view *registry.View) error {
+	if len(s.mergeRequests) == 0 {
+		return nil
+	}
+	return s.runUpdate(view, func(u *updater) (err error) {
+		for count := len(s.mergeRequests); count > 0 && u.mergedCount < maxMergedPerUpdate && err == nil; count-- {
+			err = u.mergeStoredClaim(separateTable, new(<-s.mergeRequests))
+		}
+		return err
+	})
+}
+
+// MergePending tries to merge a bounded number of the claims whose bodies were missing. Successive calls take all of them in turn.
+func (s *Set) MergePending(view *registry.View) error {
+	if s.published.Load() == nil {
+		return nil
+	}
+	pending, err := s.store.newCursor()
+	if err != nil {
+		return err
+	}
+	defer pending.close()
+	pending.iterator.SetBounds([]byte{byte(pendingTable)}, []byte{byte(pendingTable + 1)})
+	isValid := pending.checkMove(pending.iterator.SeekGE(s.store.nextPendingKey))
+	return s.runUpdate(view, func(u *updater) error {
+		for count := 0; isValid && count < maxRetriesPerUpdate && u.mergedCount < maxMergedPerUpdate; count, isValid = count+1, pending.nextKey() {
+			outline, err := pending.readOutline()
+			if err == nil {
+				err = u.mergeStoredClaim(pendingTable, outline)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if s.store.nextPendingKey = nil; isValid {
+			s.store.nextPendingKey = bytes.Clone(pending.iterator.Key())
+		}
+		return nil
+	})
+}
+
+// mergeStoredClaim merges a claim if it is still in outlines and its body is available.
+func (u *updater) mergeStoredClaim(outlines table, outline *registry.ClaimOutline) error {
+	key := outlines.makeOutlineKey(outline)
+	if err := u.beginChange(outline.Wallet); err != nil || !u.reader.seekKey(key) || !bytes.Equal(u.reader.iterator.Key(), key) {
+		return err
+	}
+	outline, err := u.reader.readOutline() // A request may be older than the store.
+	if err != nil {
+		return err
+	}
+	isMerged, err := u.mergeClaim(outline)
+	if isMerged {
+		u.store.guard.Fail(u.batch.Delete(key, nil))
+	}
+	return err
+}
+
+// mergeClaim adds the members of a claim to the chunks, unless its body is unavailable. If fewer than half of them are new, it also
+// stores those as an extract. So a history decodes at most two members of merged claims for each event.
+func (u *updater) mergeClaim(outline *registry.ClaimOutline) (isMerged bool, _ error) {
+	body, err := u.view.GetBody(outline.Sequence)
+	if err != nil {
+		return false, err
+	}
+	var streams streamGroups
+	members, bodyErr := u.config.ReadLocalMembers(body)
+	if bodyErr == nil {
+		bodyErr = visitMembers(members, func(event *ledger.Event, _ []byte) { streams.addMember(outline, event) })
+	}
+	if bodyErr != nil {
+		return false, nil //nolint:nilerr // A query that needs the body reports the error.
+	}
+	u.mergedCount += int(outline.MemberCount)
+	var gained []claim.Bound
+	for _, group := range streams.groups {
+		if gained, err = u.mergeStream(outline.Wallet, group, gained); err != nil {
+			return false, err
+		}
+	}
+	if len(gained) == 0 || 2*len(gained) >= int(outline.MemberCount) {
+		return true, nil
+	}
+	slices.SortFunc(gained, claim.Bound.Compare)
+	var extract []byte
+	err = visitMembers(members, func(event *ledger.Event, packed []byte) {
+		if len(gained) > 0 && gained[0] == getBound(event.Position) {
+			extract, gained = append(extract, packed...), gained[1:]
+		}
+	})
+	u.putValue(makeExtractKey(outline.Sequence), bodycodec.CompressMembers(extract))
+	return true, err
+}
+
+type streamGroup struct {
+	stream
+	entries []entry
+}
+
+// streamGroups divides the members of one claim by stream.
+type streamGroups struct {
+	groups  []*streamGroup
+	indexed map[stream]*streamGroup
+	last    *streamGroup
+}
+
+func (g *streamGroups) addMember(outline *registry.ClaimOutline, event *ledger.Event) {
+	if len(event.Topics) == 0 { // No filter matches it.
+		return
+	}
+	selected := stream{claim.TermGroup{Contract: event.Contract, Topic0: event.Topics[0], Slots: claim.MatchSubject(event, outline.Wallet)}, outline.UnfreezeEpoch}
+	if g.last == nil || g.last.stream != selected {
+		if g.last = g.indexed[selected]; g.last == nil {
+			if g.indexed == nil {
+				g.indexed = map[stream]*streamGroup{}
+			}
+			g.last = &streamGroup{stream: selected}
+			g.indexed[selected], g.groups = g.last, append(g.groups, g.last)
+		}
+	}
+	g.last.entries = append(g.last.entries, entry{getBound(event.Position), outline.Sequence})
+}
+
+// mergeStream rewrites the chunks that group changes, and appends the positions that now have its sequence to gained.
+func (u *updater) mergeStream(wallet common.Address, group *streamGroup, gained []claim.Bound) (_ []claim.Bound, err error) {
+	for remaining, sequence := group.entries, group.entries[0].sequence; len(remaining) > 0; {
+		bound := lastChunkBound
+		if u.held = u.held[:0]; u.reader.seekChunk(wallet, group.stream, remaining[0].Bound) {
+			var keyErr error
+			_, bound, keyErr = u.reader.readChunkKey()
+			if u.held, err = u.reader.readChunk(u.held); err != nil || keyErr != nil {
+				return nil, cmp.Or(keyErr, err)
+			}
+		}
+		count := countEntriesBefore(remaining, claim.Bound{Height: bound.Height, LogIndex: bound.LogIndex + 1})
+		u.united, remaining = uniteEntries(u.united[:0], u.held, remaining[:count]), remaining[count:]
+		previousCount := len(gained)
+		for _, next := range u.united {
+			if next.sequence == sequence {
+				gained = append(gained, next.Bound)
+			}
+		}
+		if len(gained) > previousCount {
+			u.putChunks(wallet, group.stream, u.united, bound)
+		}
+	}
+	return gained, nil
+}
+
+// putChunks replaces the chunk with bound. Equal parts keep every chunk of a long stream at least half full.
+func (u *updater) putChunks(wallet common.Address, selected stream, entries []entry, bound claim.Bound) {
+	chunkCount := (len(entries) + maxChunkLength - 1) / maxChunkLength
+	for index := range chunkCount {
+		chunk, chunkBound := entries[index*len(entries)/chunkCount:(index+1)*len(entries)/chunkCount], bound
+		if index < chunkCount-1 {
+			chunkBound = chunk[len(chunk)-1].Bound
+		}
+		u.encoded = encodeChunk(u.encoded[:0], chunk)
+		u.putValue(makeChunkKey(wallet, selected, chunkBound), u.encoded)
+	}
+}
+
+func countEntriesBefore(entries []entry, end claim.Bound) int {
+	count, _ := slices.BinarySearchFunc(entries, end, func(next entry, end claim.Bound) int { return next.Compare(end) })
+	return count
+}
