@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -21,6 +23,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/evm"
 	"github.com/wuyan-lending/bcr/internal/source/relay"
 	"github.com/wuyan-lending/bcr/internal/source/server"
+	"github.com/wuyan-lending/bcr/internal/source/stripe"
 	"github.com/wuyan-lending/bcr/ledger"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 )
@@ -42,6 +45,7 @@ func newSourceCommand() *cobra.Command {
 func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 	var options source.InitOptions
 	var publicKeys []string
+	var chain chainFlags
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a source's id, attestor keys and descriptor",
@@ -50,7 +54,7 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 			if options.ExternalKeys, err = parsePublicKeys(publicKeys); err != nil {
 				return err
 			}
-			descriptor, err := source.Init(*dataDirectory, options)
+			descriptor, err := chain.initializeSource(*dataDirectory, options)
 			if err != nil {
 				return err
 			}
@@ -59,6 +63,8 @@ func newSourceInitCommand(dataDirectory *string) *cobra.Command {
 	}
 	bindChainID(command, &options.ChainID)
 	flags := command.Flags()
+	chain.bindFlags(new(cobra.Command))
+	flags.AddFlagSet(chain.simulatedFlags)
 	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "the lowest `height` of the source")
 	flags.IntVar(&options.AttestorCount, "attestors", 0,
 		fmt.Sprintf("`number` of attestor keys to generate (default %d, or none with --attestor-public-key)", source.DefaultAttestorCount))
@@ -171,6 +177,7 @@ type sourceServeFlags struct {
 	connection   connectionFlags
 	listener     httpserver.Config
 	attestorURLs []string
+	peerURLs     []string
 	relayKeyPath string
 }
 
@@ -186,12 +193,24 @@ func newSourceServeCommand(dataDirectory *string) *cobra.Command {
 	flags.connection.bindFlags(command)
 	cliflag.BindListener(command.Flags(), &flags.listener, "127.0.0.1:7400")
 	command.Flags().StringSliceVar(&flags.attestorURLs, "attestor", nil, "`URLs` of attestors that run as their own processes")
+	command.Flags().StringSliceVar(&flags.peerURLs, "peers", nil,
+		"`URLs` of all shards in order, and then of their replicas; with them, --shard divides the blocks, headers and tables too")
 	command.Flags().StringVar(&flags.relayKeyPath, "relay-key", "", "key `file` of a designated relay, for which replicas reserve capacity; needs --genesis")
 	return command
 }
 
 func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory string) error {
+	if len(f.peerURLs) > 0 && f.chain.shard.Count == 0 {
+		return errors.New("--peers needs --shard")
+	}
+	if len(f.peerURLs) > 0 && !filesystem.MayExist(filepath.Join(dataDirectory, source.DescriptorFile)) {
+		return fmt.Errorf("%s has no %s: all shards start from copies of one directory of bcr source init", dataDirectory, source.DescriptorFile)
+	}
 	signers, err := f.newRemoteSigners()
+	if err != nil {
+		return err
+	}
+	clientConfig, err := f.connection.getClientConfig()
 	if err != nil {
 		return err
 	}
@@ -200,7 +219,10 @@ func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory str
 		return err
 	}
 	hasRegistry := f.connection.genesisPath != "" || len(f.connection.registryURLs) > 0
-	opened, err := f.chain.openSource(command.Context(), source.Config{DataDirectory: dataDirectory, RemoteSigners: signers, HasRegistry: hasRegistry, Logger: slog.Default()})
+	opened, err := f.chain.openSource(command.Context(), source.Config{
+		DataDirectory: dataDirectory, RemoteSigners: signers, HasRegistry: hasRegistry, Logger: slog.Default(),
+		PeerURLs: f.peerURLs, StripeLength: stripe.DefaultLength, CACertificate: clientConfig.CACertificate,
+	})
 	if err != nil {
 		return err
 	}

@@ -129,7 +129,7 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 		case identity.ChainID > ledger.MainnetChainID, identity.ChainID != 0 && !hasSimulatedChain(config.DataDirectory):
 			return nil, fmt.Errorf("a source of chain %d needs --rpc-url or bcr source import", identity.ChainID)
 		}
-		return f.openSimulatedChain(config.DataDirectory, nextHeight)
+		return f.openSimulatedChain(config, nextHeight)
 	}
 	return source.Open(ctx, config)
 }
@@ -152,17 +152,45 @@ func openEVMChain(ctx context.Context, dataDirectory string, identity ledger.Sou
 	return evm.OpenChain(ctx, dataDirectory, identity.FirstHeight, endpoint)
 }
 
-func (f *chainFlags) openSimulatedChain(dataDirectory string, attestedCount uint64) (source.Chain, error) {
-	config, configErr := f.resolveConfig(dataDirectory)
-	extraEvents, extraErr := readExtraEvents(f.extraEventsPath)
-	if err := cmp.Or(configErr, extraErr, config.Validate()); err != nil {
+func (f *chainFlags) openSimulatedChain(opened source.Config, attestedCount uint64) (source.Chain, error) {
+	config, extraEvents, err := f.resolveDefinition(opened.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	eventCount := uint64(float64(config.BlockCount) * config.EventsPerBlock)
-	if err := source.CheckFreeDisk(dataDirectory, config.BlockCount, eventCount, f.shard); err != nil {
+	if err := source.CheckFreeDisk(config.BlockCount, eventCount, opened); err != nil {
 		return nil, err
 	}
-	return simulated.Open(dataDirectory, config, extraEvents, attestedCount)
+	return simulated.Open(opened.DataDirectory, config, extraEvents, attestedCount)
+}
+
+// resolveDefinition returns the valid arguments of simulated.Open.
+func (f *chainFlags) resolveDefinition(dataDirectory string) (simulated.Config, []simulated.ExtraEvent, error) {
+	config, configErr := f.resolveConfig(dataDirectory)
+	extraEvents, extraErr := readExtraEvents(f.extraEventsPath)
+	return config, extraEvents, cmp.Or(configErr, extraErr, config.Validate())
+}
+
+// initializeSource is source.Init. If a flag of a simulated chain is set, it also fixes that chain, so that copies of the
+// directory have the same blocks.
+func (f *chainFlags) initializeSource(dataDirectory string, options source.InitOptions) (source.Descriptor, error) {
+	isSimulated := false
+	f.simulatedFlags.VisitAll(func(flag *pflag.Flag) { isSimulated = isSimulated || flag.Changed })
+	if !isSimulated {
+		return source.Init(dataDirectory, options)
+	}
+	if options.FirstHeight != 0 || options.ChainID != 0 {
+		return source.Descriptor{}, errors.New("--first-height and --chain-id do not apply to a simulated chain")
+	}
+	config, extraEvents, err := f.resolveDefinition(dataDirectory)
+	if err != nil {
+		return source.Descriptor{}, err
+	}
+	descriptor, err := source.Init(dataDirectory, options)
+	if err == nil {
+		_, err = simulated.Open(dataDirectory, config, extraEvents, 0)
+	}
+	return descriptor, err
 }
 
 // resolveConfig applies the flags that are set to the stored configuration, or to the preset if there is none.

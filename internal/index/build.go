@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wuyan-lending/bcr/internal/index/encode"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -67,10 +65,35 @@ func (w *Writer) ExtendIndex(ctx context.Context, throughHeight uint64, scan Sca
 // Build indexes every missing height up to throughHeight, on all cores. It writes a durable segment for each batch of
 // blocks, so another call resumes an interrupted build. onProgress may be nil, and is never called concurrently.
 func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc, onProgress func(Progress)) error {
+	scanners := make([]RunScanner, runtime.GOMAXPROCS(0))
+	return w.buildBatches(ctx, throughHeight, &batchScanner{
+		workerCount: len(scanners), onProgress: onProgress,
+		getRuns: func(ctx context.Context, workerIndex int, heights HeightRange) ([]*segment.Segment, error) {
+			runs, err := scanners[workerIndex].scanRuns(ctx, w.config.Source.ID, []Shard{w.config.Shard}, heights, scan, w.tuning.runPostings)
+			return runs[0], err
+		},
+	})
+}
+
+// BuildFromRuns is Build for runs that other processes have scanned. It has workerCount calls of fetch in progress. The range
+// of each lies within one aligned interval of rangeLength heights, counted from the source's first height.
+func (w *Writer) BuildFromRuns(ctx context.Context, throughHeight, rangeLength uint64, workerCount int, fetch FetchRunsFunc, onProgress func(Progress)) error {
+	return w.buildBatches(ctx, throughHeight, &batchScanner{
+		workerCount: workerCount, alignment: rangeLength, onProgress: onProgress,
+		getRuns: func(ctx context.Context, _ int, heights HeightRange) ([]*segment.Segment, error) {
+			encoded, err := fetch(ctx, heights)
+			if err != nil {
+				return nil, err
+			}
+			return w.decodeRuns(encoded, heights)
+		},
+	})
+}
+
+func (w *Writer) buildBatches(ctx context.Context, throughHeight uint64, scanner *batchScanner) error {
 	w.appendMutex.Lock()
 	defer w.appendMutex.Unlock()
-	workerCount := runtime.GOMAXPROCS(0)
-	scanner := batchScanner{writer: w, scan: scan, onProgress: onProgress, builders: make([]encode.RunBuilder, workerCount)}
+	scanner.writer = w
 	heights := HeightRange{From: w.config.Source.FirstHeight, Through: throughHeight}
 	scanner.progress = Progress{PhaseScan, heights.CountHeights(), heights.CountHeights()}
 	gaps := w.getMappedCoverage().listGaps(heights)
@@ -86,8 +109,8 @@ func (w *Writer) Build(ctx context.Context, throughHeight uint64, scan ScanFunc,
 			return err
 		}
 	}
-	scanner.builders = nil
-	return w.compactSegments(ctx, selectByRatio, workerCount, onProgress)
+	scanner.getRuns = nil // It holds the workers' buffers.
+	return w.compactSegments(ctx, selectByRatio, runtime.GOMAXPROCS(0), scanner.onProgress)
 }
 
 // CheckFreeDisk returns an error unless there is enough free disk to build the writer's shard of a source with eventCount events.
@@ -97,12 +120,12 @@ func (w *Writer) CheckFreeDisk(eventCount uint64) error {
 
 // batchScanner converts ranges of blocks into runs in parallel, a batch at a time.
 type batchScanner struct {
-	writer     *Writer
-	scan       ScanFunc
-	onProgress progressFunc
-	// builders has one element for each worker.
-	builders    []encode.RunBuilder
-	rangeLength uint64
+	writer      *Writer
+	workerCount int
+	getRuns     func(ctx context.Context, workerIndex int, heights HeightRange) ([]*segment.Segment, error)
+	onProgress  progressFunc
+	// alignment, unless 0, replaces rangeLength: a range ends before its next multiple.
+	rangeLength, alignment uint64
 
 	// mutex guards the fields below while workers run.
 	mutex      sync.Mutex
@@ -115,7 +138,7 @@ type batchScanner struct {
 // fillGap scans one batch while it writes the previous one, which has serial phases and waits for the disk.
 func (s *batchScanner) fillGap(ctx context.Context, gap HeightRange) error {
 	s.unassigned = gap
-	s.rangeLength = min(max(gap.CountHeights()/uint64(len(s.builders))+1, minScanHeights), s.writer.tuning.scanHeights)
+	s.rangeLength = min(max(gap.CountHeights()/uint64(s.workerCount)+1, minScanHeights), s.writer.tuning.scanHeights)
 	if s.rangeLength == defaultTuning.scanHeights {
 		defer debug.SetGCPercent(debug.SetGCPercent(buildGCPercent))
 	}
@@ -145,7 +168,7 @@ func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segme
 		if _, err := s.writer.commitRuns(ctx, runs); err != nil {
 			return err
 		}
-		if err := s.writer.compactSegments(ctx, selectByFanIn, len(s.builders), nil); err != nil {
+		if err := s.writer.compactSegments(ctx, selectByFanIn, runtime.GOMAXPROCS(0), nil); err != nil {
 			return err
 		}
 	}
@@ -155,12 +178,14 @@ func (s *batchScanner) writeBatches(ctx context.Context, batches <-chan []*segme
 // scanBatch returns the runs of a non-empty prefix of s.unassigned, in order.
 func (s *batchScanner) scanBatch(ctx context.Context) ([]*segment.Segment, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range s.builders {
+	for i := range s.workerCount {
 		group.Go(func() error {
 			for heights, ok := s.assignRange(); ok; heights, ok = s.assignRange() {
-				if err := s.scanRange(ctx, &s.builders[i], heights); err != nil {
+				runs, err := s.getRuns(ctx, i, heights)
+				if err != nil {
 					return err
 				}
+				s.addRuns(runs)
 			}
 			return nil
 		})
@@ -179,42 +204,22 @@ func (s *batchScanner) assignRange() (heights HeightRange, ok bool) {
 	if s.unassigned.From > s.unassigned.Through || s.runsSize >= s.writer.tuning.batchBytes {
 		return HeightRange{}, false
 	}
-	heights = HeightRange{From: s.unassigned.From, Through: min(s.unassigned.From+s.rangeLength-1, s.unassigned.Through)}
+	length := s.rangeLength
+	if s.alignment != 0 {
+		length = s.alignment - (s.unassigned.From-s.writer.config.Source.FirstHeight)%s.alignment
+	}
+	heights = HeightRange{From: s.unassigned.From, Through: min(s.unassigned.From+length-1, s.unassigned.Through)}
 	s.unassigned.From = heights.Through + 1
 	return heights, true
 }
 
-func (s *batchScanner) scanRange(ctx context.Context, builder *encode.RunBuilder, heights HeightRange) error {
-	config := &s.writer.config
-	builder.BeginRun(config.Source.ID, config.Shard, heights.From)
-	err := s.scan(ctx, heights.From, heights.Through, func(block *ledger.Block) error {
-		if builder.Summary.PostingCount >= s.writer.tuning.runPostings {
-			if err := s.finishRun(builder); err != nil {
-				return err
-			}
-			builder.BeginRun(config.Source.ID, config.Shard, builder.NextHeight)
-		}
-		return cmp.Or(builder.AddBlock(block), ctx.Err())
-	})
-	if err != nil {
-		return err
-	}
-	if builder.NextHeight != heights.Through+1 {
-		return fmt.Errorf("the scan of %s ended before block %d", heights, builder.NextHeight)
-	}
-	return s.finishRun(builder)
-}
-
-func (s *batchScanner) finishRun(builder *encode.RunBuilder) error {
-	run, err := builder.FinishRun()
-	if err != nil {
-		return err
-	}
+func (s *batchScanner) addRuns(runs []*segment.Segment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.runs = append(s.runs, run)
-	s.runsSize += uint64(len(run.Data))
-	s.progress.Done += run.HeightCount
+	s.runs = append(s.runs, runs...)
+	for _, run := range runs {
+		s.runsSize += uint64(len(run.Data))
+		s.progress.Done += run.HeightCount
+	}
 	s.onProgress.reportProgress(s.progress)
-	return nil
 }

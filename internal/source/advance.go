@@ -15,16 +15,20 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// CheckFreeDisk fails if dataDirectory has too little free disk to build a chain of this size. A
+// CheckFreeDisk fails if the data directory has too little free disk to build a chain of this size. A
 // directory whose first build has reached its signature has passed the check already.
-func CheckFreeDisk(dataDirectory string, blockCount, eventCount uint64, shard index.Shard) error {
-	if _, err := os.Stat(filepath.Join(dataDirectory, signedStateFile)); err == nil {
+func CheckFreeDisk(blockCount, eventCount uint64, config Config) error {
+	if _, err := os.Stat(filepath.Join(config.DataDirectory, signedStateFile)); err == nil {
 		return nil
 	}
 	// The group tables are written after the index's last merge has deleted its inputs, which are half of its peak.
-	indexPeakBytes := index.EstimateBuildBytes(eventCount / uint64(max(shard.Count, 1)))
+	shardCount := uint64(max(config.Shard.Count, 1))
+	indexPeakBytes := index.EstimateBuildBytes(eventCount / shardCount)
+	if len(config.PeerURLs) > 0 {
+		blockCount, eventCount = blockCount/shardCount, eventCount/shardCount
+	}
 	peakBytes := max(indexPeakBytes, indexPeakBytes/2+groups.EstimateBytes(blockCount, eventCount))
-	return index.CheckFreeDisk(dataDirectory, blockCount*headerlog.BytesPerHeader+peakBytes)
+	return index.CheckFreeDisk(config.DataDirectory, blockCount*headerlog.BytesPerHeader+peakBytes)
 }
 
 // Build brings the headers, the index, the group tables and the checkpoint up to the chain's head. After an interruption it
@@ -65,7 +69,7 @@ func (s *Source) Run(ctx context.Context, pollInterval time.Duration, onProgress
 		})
 		err = cmp.Or(err, s.publishCheckpoint(ctx, onProgress))
 		hasBacklog, groupsErr := s.extendGroups(ctx, onProgress)
-		return isBehind || hasBacklog, cmp.Or(err, groupsErr)
+		return isBehind || hasBacklog, cmp.Or(err, groupsErr, s.pruneStripes())
 	})
 }
 
@@ -89,11 +93,17 @@ func (s *Source) addBlocks(ctx context.Context, onProgress func(index.Progress))
 		return false, err
 	}
 	firstHeight := s.Headers.Source().FirstHeight
-	err = s.Headers.ExtendLog(ctx, s.Chain, nextHeight, func() {
+	if s.syncedHeight.Store(nextHeight); s.Peers != nil && (isBehind || syncErr != nil) {
+		return isBehind, syncErr // The other shards need this one's next blocks, so it must not wait for theirs yet.
+	}
+	reportProgress := func() {
 		if reachedHeight := s.Headers.NextHeight(); reachedHeight < nextHeight {
 			onProgress(index.Progress{Phase: "headers", Done: reachedHeight - firstHeight, Total: nextHeight - firstHeight})
 		}
-	})
+	}
+	if err = s.appendStripes(ctx, nextHeight, reportProgress); err == nil {
+		err = s.Headers.ExtendLog(ctx, s.Chain, nextHeight, reportProgress)
+	}
 	return isBehind, cmp.Or(err, syncErr)
 }
 
@@ -145,8 +155,11 @@ func (s *Source) readOrFetchBlock(ctx context.Context, header ledger.Header, blo
 	return nil
 }
 
-// checkStoredBlock returns an error unless the stored block at height is readable and matches its header.
+// checkStoredBlock returns an error if the block at height is held, unless it is readable and matches its header.
 func (s *Source) checkStoredBlock(height uint64) error {
+	if !s.Headers.IsHeld(height) {
+		return nil
+	}
 	header, err := s.Headers.ReadHeader(height)
 	if err != nil {
 		return err

@@ -48,6 +48,9 @@ func (s *Source) indexAttestedBlocks(ctx context.Context, attested ledger.Checkp
 // extendIndex adds the blocks that the index lacks below its checkpoint.
 func (s *Source) extendIndex(ctx context.Context, onProgress func(index.Progress)) error {
 	if attested := s.Index.GetCheckpoint(); attested != nil && s.Index.NextHeight() <= attested.Height {
+		if err := s.indexStripes(ctx, attested.Height, onProgress); err != nil || s.Index.NextHeight() > attested.Height {
+			return err
+		}
 		return s.Index.ExtendIndex(ctx, attested.Height, s.scanBlocks, onProgress)
 	}
 	return nil

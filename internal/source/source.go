@@ -46,8 +46,13 @@ type Config struct {
 	// call they attest no further block for an index that already has some.
 	HasRegistry bool
 	// Shard is the part of the index that the source keeps. The zero value is all of it.
-	Shard  index.Shard
-	Logger *slog.Logger
+	Shard index.Shard
+	// PeerURLs, unless empty, divides the blocks, headers and tables too, in stripes of StripeLength. PeerURLs[i] serves shard i
+	// modulo Shard.Count. CACertificate, which may be empty, is trusted for them besides the system's authorities.
+	PeerURLs      []string
+	StripeLength  uint64
+	CACertificate string
+	Logger        *slog.Logger
 }
 
 // Source is an open data directory. One goroutine calls Build or Run; the other methods and the exported
@@ -55,8 +60,10 @@ type Config struct {
 //
 // A block enters the header log, is attested, and then enters the index. Its checkpoint is published last. So the index
 // has only attested blocks, and whatever a checkpoint covers can be counted and proven. Groups only makes proofs faster, and may lag.
+// A shard follows the same order by itself, but takes the headers and postings of old blocks from their owners: see stripe.Layout.
 type Source struct {
 	signingDirectory
+	stripeState
 	Chain  Chain
 	Index  *index.Writer
 	Groups *groups.Store
@@ -100,7 +107,14 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := s.openDirectory(config.DataDirectory, descriptor.Source, keys, config.Logger); err != nil {
+	layout, err := s.openPeers(config, descriptor.Source)
+	if err != nil {
+		return err
+	}
+	openLog := func(directory string, source ledger.Source) (*headerlog.Log, error) {
+		return headerlog.OpenShard(directory, source, layout, s.Peers.FetchHeaders)
+	}
+	if err := s.openDirectory(config.DataDirectory, descriptor.Source, keys, openLog, config.Logger); err != nil {
 		return err
 	}
 	s.dataDirectory, s.descriptor = config.DataDirectory, descriptor
@@ -116,6 +130,9 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 	}
 	if closer, ok := s.Chain.(io.Closer); ok {
 		s.closers = append(s.closers, closer)
+	}
+	if chain, storesBlocks := s.Chain.(stripedChain); storesBlocks {
+		chain.SetLayout(layout)
 	}
 	if nextHeight > descriptor.Source.FirstHeight {
 		if err := s.checkStoredBlock(nextHeight - 1); err != nil {
@@ -185,6 +202,9 @@ func (s *Source) CheckReady() error {
 		}
 		return apierror.New(apierror.Unavailable, "the source has no attested checkpoint yet")
 	}
+	if tablesEnd := s.Groups.NextHeight(); s.Peers != nil && tablesEnd+groups.BatchSize < s.Headers.NextHeight() {
+		return apierror.New(apierror.Unavailable, "the shard is building its tables from height %d", tablesEnd)
+	}
 	return s.checkProgress()
 }
 
@@ -212,14 +232,16 @@ type signingDirectory struct {
 }
 
 // openDirectory must be followed by Close, also after an error.
-func (d *signingDirectory) openDirectory(directory string, source ledger.Source, keys []ed25519.PrivateKey, logger *slog.Logger) error {
+func (d *signingDirectory) openDirectory(
+	directory string, source ledger.Source, keys []ed25519.PrivateKey, openLog func(string, ledger.Source) (*headerlog.Log, error), logger *slog.Logger,
+) error {
 	d.logger = logger
 	lock, err := filesystem.LockDirectory(directory, lockFile)
 	if err != nil {
 		return err
 	}
 	d.closers = append(d.closers, lock)
-	if d.Headers, err = headerlog.Open(filepath.Join(directory, headersDirectory), source); err != nil {
+	if d.Headers, err = openLog(filepath.Join(directory, headersDirectory), source); err != nil {
 		return err
 	}
 	d.closers = append(d.closers, d.Headers)

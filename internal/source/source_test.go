@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
@@ -163,7 +162,7 @@ func TestRunAttestsUpToFailureAndResumes(t *testing.T) {
 }
 
 func TestCheckFreeDiskRefusesOversizedChain(t *testing.T) {
-	require.ErrorContains(t, source.CheckFreeDisk(t.TempDir(), 1<<40, 1<<50, index.Shard{}), "free disk")
+	require.ErrorContains(t, source.CheckFreeDisk(1<<40, 1<<50, source.Config{DataDirectory: t.TempDir()}), "free disk")
 }
 
 func TestStopDuringAnIndexBuildIsNotAStall(t *testing.T) {

@@ -51,7 +51,7 @@ type StandaloneAttestor struct {
 // OpenAttestor locks and opens, or creates, the data directory of the attestor that holds keys.
 func OpenAttestor(dataDirectory string, source ledger.Source, keys []ed25519.PrivateKey, logger *slog.Logger) (*StandaloneAttestor, error) {
 	standalone := &StandaloneAttestor{}
-	if err := standalone.openDirectory(dataDirectory, source, keys, logger); err != nil {
+	if err := standalone.openDirectory(dataDirectory, source, keys, headerlog.Open, logger); err != nil {
 		return nil, errors.Join(err, standalone.Close())
 	}
 	return standalone, nil

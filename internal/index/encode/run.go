@@ -55,6 +55,7 @@ type RunBuilder struct {
 	// buckets hold postings in height order, with the ids of keys.
 	buckets [1 << bucketBits][]posting
 
+	byShard   []*RunBuilder
 	matches   []claim.Match
 	addresses dictionary[common.Address]
 	ownerIDs  []uint32
@@ -75,33 +76,45 @@ func (b *RunBuilder) BeginRun(sourceID common.Hash, shard segment.Shard, from ui
 }
 
 // AddBlock adds the events of the block at b.NextHeight.
-func (b *RunBuilder) AddBlock(block *ledger.Block) error {
-	if block.Height != b.NextHeight {
-		return fmt.Errorf("the index got block %d, expected block %d", block.Height, b.NextHeight)
+func (b *RunBuilder) AddBlock(block *ledger.Block) error { return DivideBlock([]*RunBuilder{b}, block) }
+
+// DivideBlock is AddBlock on each of builders, in one pass over the events. They are of different shards of one index.
+func DivideBlock(builders []*RunBuilder, block *ledger.Block) error {
+	first := builders[0]
+	first.byShard = append(first.byShard[:0], make([]*RunBuilder, max(first.Summary.Shard.Count, 1))...)
+	for _, b := range builders {
+		if block.Height != b.NextHeight {
+			return fmt.Errorf("the index got block %d, expected block %d", block.Height, b.NextHeight)
+		}
+		first.byShard[b.Summary.Shard.Index] = b
 	}
 	for i := range block.Events {
-		b.addEvent(&block.Events[i])
+		first.divideEvent(&block.Events[i])
 	}
-	b.Summary.Through = block.Height
-	b.Summary.EventCount += uint64(len(block.Events))
-	b.NextHeight++
+	for _, b := range builders {
+		b.Summary.Through = block.Height
+		b.Summary.EventCount += uint64(len(block.Events))
+		b.NextHeight++
+	}
 	return nil
 }
 
-func (b *RunBuilder) addEvent(event *ledger.Event) {
+// divideEvent adds each posting of event to the element of b.byShard for its shard.
+func (b *RunBuilder) divideEvent(event *ledger.Event) {
 	if len(event.Topics) == 0 {
 		return
 	}
-	key := segment.NewListKey(&event.Topics[0], &event.Contract)
-	if b.Summary.Shard.Contains(nil) {
+	key, shardCount := segment.NewListKey(&event.Topics[0], &event.Contract), uint32(len(b.byShard))
+	if target := b.byShard[segment.SelectShard(nil, shardCount)]; target != nil {
 		key.SetSlots(claim.NoSlot.Mask())
-		b.addPosting(new(key.DeriveOwner()), &key)
+		target.addPosting(new(key.DeriveOwner()), &key)
 	}
 	b.matches = claim.AppendMatches(b.matches[:0], event)
 	for i := range b.matches {
-		if match := &b.matches[i]; b.Summary.Shard.Contains(&match.Subject) {
+		match := &b.matches[i]
+		if target := b.byShard[segment.SelectShard(&match.Subject, shardCount)]; target != nil {
 			key.SetSlots(match.Slots)
-			b.addPosting(&match.Subject, &key)
+			target.addPosting(&match.Subject, &key)
 		}
 	}
 }

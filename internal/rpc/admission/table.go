@@ -140,6 +140,16 @@ var table = []*limits{claims, {
 	name: "attestor_confirmations", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: kib,
 	procedures: []string{api.AttestorServiceConfirmHeadProcedure},
 }, {
+	// The calls between the shards of a source. Each class waits for no other shard, so a caller may hold a slot of its own.
+	name: "shard_bulk", capacityBytes: 512 * mib, overheadBytes: 32 * kib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true,
+	procedures: []string{api.ShardServiceProveMembersProcedure, api.ShardServiceReadBlocksProcedure},
+}, {
+	name: "shard_evidence", capacityBytes: 208 * mib, overheadBytes: 32 * kib, maxRequestBytes: kib, workers: refutationWorkers, hasLargeResponses: true,
+	procedures: []string{api.ShardServiceReadBlockProcedure, api.ShardServiceReadHeadersProcedure},
+}, {
+	name: "shard_builds", capacityBytes: 1024 * mib, overheadBytes: 512 * kib, maxRequestBytes: kib, hasLargeResponses: true,
+	procedures: []string{api.ShardServiceGetStripeProcedure, api.ShardServiceGetRunsProcedure},
+}, {
 	name: "counts", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers,
 	procedures: []string{api.IndexServiceCountEventsProcedure},
 }, {

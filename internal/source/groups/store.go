@@ -44,7 +44,7 @@ type Group struct {
 	Cache any
 }
 
-// Store has the tables of a prefix of a header log's blocks. One goroutine appends while any number prove.
+// Store has the tables of the owned blocks of a prefix of a header log. One goroutine appends while any number prove.
 type Store struct {
 	tables    *recordlog.Log
 	directory string
@@ -83,13 +83,19 @@ func Open(directory string, chain Reader, headers *headerlog.Log, logger *slog.L
 // Close closes the store's files.
 func (s *Store) Close() error { return s.tables.Close() }
 
-// NextHeight returns the lowest height without a stored table.
+// NextHeight returns the end of that prefix.
 func (s *Store) NextHeight() uint64 { return s.tables.NextHeight() }
 
 // AppendBatch computes the next tables of blocks that have a header, on all cores, and stores them durably.
 func (s *Store) AppendBatch(ctx context.Context) error {
-	fromHeight := s.NextHeight()
-	tables := make([][]byte, min(s.headers.NextHeight()-fromHeight, BatchSize))
+	fromHeight, endHeight := s.NextHeight(), s.headers.NextHeight()
+	if layout := s.headers.GetLayout(); layout.IsDivided() {
+		for fromHeight < endHeight && !layout.IsOwned(fromHeight) {
+			fromHeight = min(layout.GetEnd(fromHeight), endHeight)
+		}
+		endHeight = min(layout.GetEnd(fromHeight), endHeight)
+	}
+	tables := make([][]byte, min(endHeight-fromHeight, BatchSize))
 	err := parallel.ForEachWithBuffer(ctx, len(tables), func(index int, encoder *tableEncoder) (err error) {
 		tables[index], err = encoder.encodeTable(s.chain, fromHeight+uint64(index))
 		return err
@@ -97,5 +103,5 @@ func (s *Store) AppendBatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.tables.Append(tables)
+	return s.tables.AppendAt(fromHeight, tables)
 }

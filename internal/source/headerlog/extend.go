@@ -29,8 +29,8 @@ func (l *Log) ExtendLog(ctx context.Context, blocks ledger.BlockReader, nextHeig
 		l.clockNextHeight.Store(&nextHeight)
 	}
 	for l.NextHeight() < nextHeight {
-		headers := make([]ledger.Header, min(nextHeight-l.NextHeight(), extendBatchSize))
-		if err := l.computeHeaders(ctx, blocks, headers); err != nil {
+		headers, err := l.ComputeHeaders(ctx, blocks, l.NextHeight(), min(nextHeight-l.NextHeight(), extendBatchSize))
+		if err != nil {
 			return err
 		}
 		if err := l.Append(headers); err != nil {
@@ -41,10 +41,10 @@ func (l *Log) ExtendLog(ctx context.Context, blocks ledger.BlockReader, nextHeig
 	return nil
 }
 
-// computeHeaders fills headers with those that follow the log.
-func (l *Log) computeHeaders(ctx context.Context, blocks ledger.BlockReader, headers []ledger.Header) error {
-	fromHeight := l.NextHeight()
-	return parallel.ForEachWithBuffer(ctx, len(headers), func(offset int, block *ledger.Block) error {
+// ComputeHeaders returns the headers of blockCount blocks from fromHeight, which it hashes on all cores.
+func (l *Log) ComputeHeaders(ctx context.Context, blocks ledger.BlockReader, fromHeight, blockCount uint64) ([]ledger.Header, error) {
+	headers := make([]ledger.Header, blockCount)
+	return headers, parallel.ForEachWithBuffer(ctx, len(headers), func(offset int, block *ledger.Block) error {
 		if err := blocks.ReadBlock(fromHeight+uint64(offset), block); err != nil {
 			return err
 		}

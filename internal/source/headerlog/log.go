@@ -20,8 +20,10 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
+	"github.com/wuyan-lending/bcr/internal/source/stripe"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -40,6 +42,9 @@ type state struct {
 	FirstHeight     uint64      `json:"first_height"`
 	FirstParentHash common.Hash `json:"first_parent_hash"`
 	HeaderCount     int64       `json:"header_count"`
+	// Layout is zero unless the log is a shard's. ImportedEndHeight is the end of the last stripe that came from another shard.
+	Layout            stripe.Layout `json:"layout,omitzero"`
+	ImportedEndHeight uint64        `json:"imported_end_height,omitzero"`
 }
 
 // Log is a header log, and a tlog.HashReader of its tree. One goroutine appends while any number read.
@@ -51,14 +56,26 @@ type Log struct {
 	state          atomic.Pointer[state]
 	// clockNextHeight is the nextHeight of the latest ExtendLog from a clock-driven chain, or nil.
 	clockNextHeight atomic.Pointer[uint64]
+
+	layout       stripe.Layout
+	fetch        FetchFunc
+	fetchedTiles *cache.Cache[uint64, []ledger.Header]
 }
 
 // Open opens or creates the log of source in directory, to which the caller has exclusive access.
 func Open(directory string, source ledger.Source) (*Log, error) {
+	return OpenShard(directory, source, stripe.Layout{}, nil)
+}
+
+// OpenShard is Open for the shard of layout. An undivided log can become any shard's, and a shard's can become no other.
+func OpenShard(directory string, source ledger.Source, layout stripe.Layout, fetch FetchFunc) (*Log, error) {
 	if err := filesystem.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
-	log := &Log{source: source, statePath: filepath.Join(directory, "state.json")}
+	log := &Log{
+		source: source, statePath: filepath.Join(directory, "state.json"),
+		layout: layout, fetch: fetch, fetchedTiles: cache.New[uint64, []ledger.Header](maxCachedHeaders),
+	}
 	stored := state{SourceID: source.ID, FirstHeight: source.FirstHeight}
 	err := statefile.Load(log.statePath, &stored)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -68,6 +85,10 @@ func Open(directory string, source ledger.Source) (*Log, error) {
 		return nil, fmt.Errorf("%s holds the headers of source %s from height %d; expected source %s from height %d",
 			directory, stored.SourceID, stored.FirstHeight, source.ID, source.FirstHeight)
 	}
+	if stored.Layout.IsDivided() && stored.Layout != layout {
+		return nil, fmt.Errorf("%s holds only the headers of %s: set that --shard, and --peers", directory, stored.Layout)
+	}
+	stored.Layout = layout
 	log.state.Store(&stored)
 	if log.headers, err = openRecordFile(filepath.Join(directory, "headers"), headerSize, stored.HeaderCount); err != nil {
 		return nil, err
@@ -84,6 +105,9 @@ func (l *Log) Close() error { return errors.Join(l.headers.Close(), l.nodes.Clos
 
 // Source returns the source whose headers the log holds.
 func (l *Log) Source() ledger.Source { return l.source }
+
+// GetLayout returns the division of the log's heights.
+func (l *Log) GetLayout() stripe.Layout { return l.layout }
 
 // NextHeight returns the height of the next header to append.
 func (l *Log) NextHeight() uint64 { return l.source.FirstHeight + uint64(l.state.Load().HeaderCount) }
@@ -129,6 +153,13 @@ func (l *Log) ReadHeaders(fromHeight, throughHeight uint64) ([]ledger.Header, er
 	if err := l.CheckRange(fromHeight, throughHeight); err != nil {
 		return nil, err
 	}
+	if l.layout.IsDivided() {
+		return l.readStripes(fromHeight, throughHeight)
+	}
+	return l.readRecords(fromHeight, throughHeight)
+}
+
+func (l *Log) readRecords(fromHeight, throughHeight uint64) ([]ledger.Header, error) {
 	// The preceding record, if there is one, supplies the first parent hash.
 	firstIndex, count := int64(fromHeight-l.source.FirstHeight), int64(throughHeight-fromHeight+1)
 	precedingCount := min(firstIndex, 1)
@@ -140,7 +171,11 @@ func (l *Log) ReadHeaders(fromHeight, throughHeight uint64) ([]ledger.Header, er
 	if precedingCount > 0 {
 		parentHash, payloads = common.Hash(payloads), payloads[headerSize:]
 	}
-	headers := make([]ledger.Header, 0, count)
+	return l.decodePayloads(fromHeight, parentHash, payloads), nil
+}
+
+func (l *Log) decodePayloads(fromHeight uint64, parentHash common.Hash, payloads []byte) []ledger.Header {
+	headers := make([]ledger.Header, 0, len(payloads)/headerSize)
 	for payload := range slices.Chunk(payloads, headerSize) {
 		headers = append(headers, ledger.Header{
 			SourceID:   l.source.ID,
@@ -152,10 +187,10 @@ func (l *Log) ReadHeaders(fromHeight, throughHeight uint64) ([]ledger.Header, er
 		})
 		parentHash = common.Hash(payload)
 	}
-	return headers, nil
+	return headers
 }
 
-// CheckEventsRoots returns an error unless the header at each of heights, which the log holds, has that element of roots.
+// CheckEventsRoots returns an error unless the header at each of heights, which are covered and held, has that element of roots.
 func (l *Log) CheckEventsRoots(heights []uint64, roots []common.Hash) error {
 	const recordSize = headerSize + checksumSize
 	// All reads precede the comparisons, so that their cache misses overlap.
@@ -180,26 +215,34 @@ func (l *Log) Append(headers []ledger.Header) error {
 	if len(headers) == 0 {
 		return nil
 	}
-	if err := l.checkContinuation(headers); err != nil {
-		return err
-	}
 	next := *l.state.Load()
-	payloads := make([]byte, 0, len(headers)*headerSize)
-	for i := range headers {
-		payloads = append(payloads, headers[i].BlockHash[:]...)
-		payloads = binary.BigEndian.AppendUint64(payloads, headers[i].Timestamp)
-		payloads = append(payloads, headers[i].EventsRoot[:]...)
-	}
-	if err := l.headers.writePayloads(next.HeaderCount, payloads); err != nil {
+	firstIndex := next.HeaderCount
+	parentHash, err := l.readLastHash(headers[0].ParentHash)
+	if err := cmp.Or(err, l.checkLinks(headers, l.NextHeight(), parentHash)); err != nil {
 		return err
 	}
-	if err := l.writeNodes(next.HeaderCount, headers); err != nil {
+	if err := l.headers.writePayloads(firstIndex, appendPayloads(make([]byte, 0, len(headers)*headerSize), headers)); err != nil {
 		return err
 	}
-	if next.HeaderCount == 0 {
-		next.FirstParentHash = headers[0].ParentHash
+	if firstIndex == 0 {
+		next.FirstParentHash = parentHash
 	}
 	next.HeaderCount += int64(len(headers))
+	if partialCount := uint64(firstIndex % tileSize); partialCount > 0 {
+		partialTile, err := l.ReadHeaders(headers[0].Height-partialCount, headers[0].Height-1)
+		if err != nil {
+			return err
+		}
+		headers = append(partialTile, headers...)
+	}
+	return l.commitAppend(next, firstIndex, hashTiles(headers))
+}
+
+// commitAppend publishes next, whose records from firstIndex are written and complete the tiles of tileHashes.
+func (l *Log) commitAppend(next state, firstIndex int64, tileHashes []tlog.Hash) error {
+	if err := cmp.Or(l.headers.Sync(), l.writeNodes(firstIndex, tileHashes)); err != nil {
+		return err
+	}
 	if err := statefile.Save(l.statePath, next); err != nil {
 		return err
 	}
@@ -207,15 +250,17 @@ func (l *Log) Append(headers []ledger.Header) error {
 	return nil
 }
 
-func (l *Log) checkContinuation(headers []ledger.Header) error {
-	height, parentHash := l.NextHeight(), headers[0].ParentHash
-	if height > l.source.FirstHeight {
-		last, err := l.ReadHeader(height - 1)
-		if err != nil {
-			return err
-		}
-		parentHash = last.BlockHash
+// readLastHash returns the block hash of the last header, or firstParentHash if there is none.
+func (l *Log) readLastHash(firstParentHash common.Hash) (common.Hash, error) {
+	if l.NextHeight() == l.source.FirstHeight {
+		return firstParentHash, nil
 	}
+	last, err := l.ReadHeader(l.NextHeight() - 1)
+	return last.BlockHash, err
+}
+
+// checkLinks returns an error unless headers start at height with parentHash, and each is the child of the one before.
+func (l *Log) checkLinks(headers []ledger.Header, height uint64, parentHash common.Hash) error {
 	for i := range headers {
 		header := &headers[i]
 		if header.SourceID != l.source.ID || header.Height != height {

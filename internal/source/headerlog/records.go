@@ -69,15 +69,12 @@ func (f recordFile) verifyRecord(index int64, record []byte) error {
 	return nil
 }
 
-// writePayloads durably stores concatenated payloads as the records from firstIndex.
+// writePayloads writes concatenated payloads as the records from firstIndex. The caller syncs the file.
 func (f recordFile) writePayloads(firstIndex int64, payloads []byte) error {
-	if len(payloads) == 0 {
-		return nil
-	}
 	records, index := make([]byte, 0, f.getOffset(int64(len(payloads)/f.payloadSize))), firstIndex
 	for payload := range slices.Chunk(payloads, f.payloadSize) {
 		records = binary.BigEndian.AppendUint32(append(records, payload...), computeChecksum(index, payload))
 		index++
 	}
-	return f.WriteDurably(f.getOffset(firstIndex), records)
+	return f.WriteBuffers(f.getOffset(firstIndex), records)
 }

@@ -1,6 +1,8 @@
 package headerlog
 
 import (
+	"cmp"
+
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/wuyan-lending/bcr/ledger"
@@ -63,14 +65,19 @@ func hashSubtree(headers []ledger.Header) tlog.Hash {
 	return tlog.NodeHash(hashSubtree(headers[:half]), hashSubtree(headers[half:]))
 }
 
-// writeNodes stores the nodes that become complete when headers follow the log's headerCount headers.
-func (l *Log) writeNodes(headerCount int64, headers []ledger.Header) error {
-	if partialCount := uint64(headerCount % tileSize); partialCount > 0 {
-		partialTile, err := l.ReadHeaders(headers[0].Height-partialCount, headers[0].Height-1)
-		if err != nil {
-			return err
-		}
-		headers = append(partialTile, headers...)
+// hashTiles returns the root of each complete tile of headers, which start at a tile boundary.
+func hashTiles(headers []ledger.Header) []tlog.Hash {
+	hashes := make([]tlog.Hash, len(headers)/tileSize)
+	for i := range hashes {
+		hashes[i] = hashSubtree(headers[i*tileSize:][:tileSize])
+	}
+	return hashes
+}
+
+// writeNodes durably stores the nodes that become complete when tiles follow the complete ones of headerCount headers.
+func (l *Log) writeNodes(headerCount int64, tileHashes []tlog.Hash) error {
+	if len(tileHashes) == 0 {
+		return nil
 	}
 	var payloads []byte
 	storedCount := countNodes(headerCount)
@@ -80,8 +87,8 @@ func (l *Log) writeNodes(headerCount int64, headers []ledger.Header) error {
 		}
 		return tlog.Hash(payloads[(index-storedCount)*tlog.HashSize:]), nil
 	})
-	for tile := headerCount / tileSize; len(headers) >= tileSize; tile, headers = tile+1, headers[tileSize:] {
-		nodes, err := tlog.StoredHashesForRecordHash(tile, hashSubtree(headers[:tileSize]), readPendingNode)
+	for i, tileHash := range tileHashes {
+		nodes, err := tlog.StoredHashesForRecordHash(headerCount/tileSize+int64(i), tileHash, readPendingNode)
 		if err != nil {
 			return err
 		}
@@ -89,5 +96,5 @@ func (l *Log) writeNodes(headerCount int64, headers []ledger.Header) error {
 			payloads = append(payloads, node[:]...)
 		}
 	}
-	return l.nodes.writePayloads(storedCount, payloads)
+	return cmp.Or(l.nodes.writePayloads(storedCount, payloads), l.nodes.Sync())
 }

@@ -4,9 +4,9 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -36,15 +36,18 @@ func (c *blockCache) loadBlock(reader ledger.BlockReader, headers *headerlog.Log
 			return cached, nil
 		}
 		block := new(hashedBlock)
-		err := reader.ReadBlock(height, &block.Block)
+		header, err := headers.ReadHeader(height)
 		if err == nil {
-			block.BuildTree(&block.tree)
-			err = headers.CheckEventsRoots([]uint64{height}, []common.Hash{block.tree.Root()})
+			err = reader.ReadBlock(height, &block.Block)
 		}
-		if err == nil {
-			c.blocks.Add(height, block, 1+len(block.Events))
+		if err != nil {
+			return block, err
 		}
-		return block, err
+		if block.BuildTree(&block.tree); block.tree.Root() != header.EventsRoot {
+			return block, apierror.New(apierror.StorageFailure, "block %d differs from its stored header", height)
+		}
+		c.blocks.Add(height, block, 1+len(block.Events))
+		return block, nil
 	})
 	return loaded.(*hashedBlock), err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
+	"github.com/wuyan-lending/bcr/internal/source/shard"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -30,6 +31,8 @@ type Prover struct {
 	Headers *headerlog.Log
 	Index   index.Index
 	Groups  *groups.Store
+	// Peers is nil unless Headers is a shard's.
+	Peers *shard.Peers
 	// Workers bounds the goroutines that prove members. Omission proofs take no worker, so they never queue
 	// behind a claim.
 	Workers *semaphore.Weighted
@@ -82,7 +85,7 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCo
 	}
 	members := takeBuilder(&p.claimBuilders)
 	defer p.claimBuilders.Put(members)
-	if err := p.proveInParallel(ctx, members, groups.NewQuery(statement.Scope), heights); err != nil {
+	if err := p.proveOnShards(ctx, members, statement.Scope, heights); err != nil {
 		return nil, err
 	}
 	statement.MemberCount, statement.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()

@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -85,6 +86,11 @@ func (f *File) ReadMapped(buffer []byte, offset int64) (err error) {
 
 // WriteDurably writes the concatenation of buffers at offset, and syncs the file.
 func (f *File) WriteDurably(offset int64, buffers ...[]byte) error {
+	return cmp.Or(f.WriteBuffers(offset, buffers...), f.Sync())
+}
+
+// WriteBuffers is WriteDurably without the sync.
+func (f *File) WriteBuffers(offset int64, buffers ...[]byte) error {
 	size := 0
 	for _, buffer := range buffers {
 		size += len(buffer)
@@ -96,7 +102,7 @@ func (f *File) WriteDurably(offset int64, buffers ...[]byte) error {
 	if err := writer.Flush(); err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.extendMapping(offset+int64(size)))
+	return f.extendMapping(offset + int64(size))
 }
 
 // discardAfter truncates a file that must have at least size bytes.

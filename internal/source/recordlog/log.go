@@ -100,22 +100,27 @@ func (l *Log) LocateRecord(height uint64, maxSize int) (offset int64, size int, 
 }
 
 // Append durably adds the records from NextHeight. After an error the log is unchanged.
-func (l *Log) Append(records [][]byte) error {
-	if len(records) == 0 {
+func (l *Log) Append(records [][]byte) error { return l.AppendAt(l.NextHeight(), records) }
+
+// AppendAt is Append for the records from fromHeight, which is at least NextHeight. The skipped heights take no disk space,
+// and must not be read.
+func (l *Log) AppendAt(fromHeight uint64, records [][]byte) error {
+	current := l.state.Load()
+	if len(records) == 0 && fromHeight == current.NextHeight {
 		return nil
 	}
-	current := l.state.Load()
-	next, offsets := *current, make([]byte, 0, len(records)*offsetSize)
+	next, offsets := *current, binary.BigEndian.AppendUint64(make([]byte, 0, (1+len(records))*offsetSize), uint64(current.DataSize))
+	next.NextHeight = fromHeight
 	for _, record := range records {
 		next.NextHeight, next.DataSize = next.NextHeight+1, next.DataSize+int64(len(record))
 		offsets = binary.BigEndian.AppendUint64(offsets, uint64(next.DataSize))
 	}
-	err := errors.Join(l.Data.WriteDurably(current.DataSize, records...), l.offsets.WriteDurably(current.locateOffset(current.NextHeight+1), offsets))
+	err := errors.Join(l.Data.WriteDurably(current.DataSize, records...), l.offsets.WriteDurably(current.locateOffset(fromHeight), offsets))
 	if err == nil {
 		err = statefile.Save(l.statePath, next)
 	}
 	if err != nil {
-		return fmt.Errorf("store height %d: %w", current.NextHeight, err)
+		return fmt.Errorf("store height %d: %w", fromHeight, err)
 	}
 	l.state.Store(&next)
 	return nil

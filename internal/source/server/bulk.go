@@ -69,7 +69,7 @@ func (s *service) GetHeaders(ctx context.Context, request *bcrv1.GetHeadersReque
 		return nil, apierror.New(apierror.LimitExceeded, "request is for %d headers; the limit is %d", headerCount, ledger.MaxChunkHeaders)
 	}
 	response := &bcrv1.GetHeadersResponse{}
-	return response, s.runOnWorker(ctx, func() error {
+	return response, s.runOnWorker(ctx, func() error { // Another shard's ReadHeaders takes no worker, so this one may wait for it.
 		headers, err := log.ReadHeaders(fromHeight, throughHeight)
 		if err == nil {
 			response.Chunk, err = log.Source().BuildHeaderChunk(log, headers, request.GetCheckpointHeight())
@@ -83,20 +83,30 @@ func (s *service) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest
 	if err := cmp.Or(rangeErr, s.source.CheckAttested(request.GetThroughHeight())); err != nil {
 		return nil, err
 	}
-	response := &bcrv1.GetBlocksResponse{}
-	return response, s.runOnWorker(ctx, func() error {
+	readBlocks := s.packHeldBlocks
+	if !s.source.Headers.IsHeld(request.GetFromHeight()) {
+		readBlocks = s.source.Peers.FetchBlocks
+	}
+	blocks, err := readBlocks(ctx, request.GetFromHeight(), request.GetThroughHeight())
+	return &bcrv1.GetBlocksResponse{Blocks: blocks}, err
+}
+
+// packHeldBlocks returns a prefix of a range that starts with a held block.
+func (s *service) packHeldBlocks(ctx context.Context, fromHeight, throughHeight uint64) (blocks [][]byte, _ error) {
+	err := s.runOnWorker(ctx, func() error {
 		var block ledger.Block
 		var packed []byte
-		for height, size := request.GetFromHeight(), 0; height <= request.GetThroughHeight() && size < blocksResponseBytes; height++ {
+		for height, size := fromHeight, 0; height <= throughHeight && size < blocksResponseBytes && (size == 0 || s.source.Headers.IsHeld(height)); height++ {
 			if err := s.source.Chain.ReadBlock(height, &block); err != nil {
 				return err
 			}
 			packed = block.AppendPacked(packed[:0])
-			response.Blocks = append(response.Blocks, bytes.Clone(packed))
+			blocks = append(blocks, bytes.Clone(packed))
 			size += len(packed)
 		}
 		return nil
 	})
+	return blocks, err
 }
 
 // runOnWorker runs task once one of the prover's workers is free.

@@ -47,3 +47,18 @@ func (s monitoredService) ProveEvents(ctx context.Context, request *bcrv1.ProveE
 func (s monitoredService) FindOmissions(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.FindOmissionsResponse, error) {
 	return monitorCall(ctx, s.monitor, s.service.FindOmissions, request)
 }
+
+// monitoredShardService is monitoredService for a shard. ProveMembers is left out, because its caller supplies the counts.
+type monitoredShardService struct{ shardService }
+
+func (s monitoredShardService) ReadHeaders(ctx context.Context, request *bcrv1.ReadHeadersRequest) (*bcrv1.ReadHeadersResponse, error) {
+	return monitorCall(ctx, s.monitor, s.shardService.ReadHeaders, request)
+}
+
+func (s monitoredShardService) ReadBlock(ctx context.Context, request *bcrv1.ReadBlockRequest) (*bcrv1.ReadBlockResponse, error) {
+	return monitorCall(ctx, s.monitor, s.shardService.ReadBlock, request)
+}
+
+func (s monitoredShardService) ReadBlocks(ctx context.Context, request *bcrv1.ReadBlocksRequest) (*bcrv1.ReadBlocksResponse, error) {
+	return monitorCall(ctx, s.monitor, s.shardService.ReadBlocks, request)
+}

@@ -28,8 +28,8 @@ import (
 
 type service struct {
 	source *source.Source
-	// monitor sees every query of the index.
-	monitor *index.Monitor
+	// monitor sees every query of this process's index. wholeIndex is the same, or adds the parts of the other shards.
+	monitor, wholeIndex *index.Monitor
 	// reservedProver has the workers of designated accounts.
 	prover, reservedProver *prover.Prover
 }
@@ -48,19 +48,30 @@ func (s *service) newHandler(metrics *prometheus.Registry) http.Handler {
 	refusals.WithLabelValues("bulk")
 	refusals.WithLabelValues("omission")
 	config := admission.Config{IsDesignated: s.source.IsDesignated, Audience: s.source.Headers.Source().ID, SeparatesHosts: true}
-	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.monitor, config))
+	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.wholeIndex, config))
+	if s.source.Peers != nil {
+		mux.Handle(remote.NewForwardedHandler(s.source.Index.Reader, s.monitor, config))
+	}
 	config.Metrics, config.CountRefusal = metrics, func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() }
-	mux.Handle(admission.NewGate(config).WrapService(bcrv1connect.NewSourceServiceHandler(monitoredService{s}, httpserver.WithDefaults())))
+	gate := admission.NewGate(config)
+	mux.Handle(gate.WrapService(bcrv1connect.NewSourceServiceHandler(monitoredService{s}, httpserver.WithDefaults())))
+	if s.source.Peers != nil {
+		mux.Handle(gate.WrapService(bcrv1connect.NewShardServiceHandler(monitoredShardService{shardService{s}}, httpserver.WithDefaults())))
+	}
 	return mux
 }
 
 func newService(served *source.Source) *service {
 	monitor := &index.Monitor{Index: served.Index.Reader}
+	wholeIndex := monitor
+	if served.Peers != nil {
+		wholeIndex = &index.Monitor{Index: newDividedIndex(served, monitor)}
+	}
 	newProver := func() *prover.Prover {
 		workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
-		return &prover.Prover{Blocks: served.Chain, Headers: served.Headers, Index: monitor, Groups: served.Groups, Workers: workers}
+		return &prover.Prover{Blocks: served, Headers: served.Headers, Index: wholeIndex, Groups: served.Groups, Peers: served.Peers, Workers: workers}
 	}
-	return &service{source: served, monitor: monitor, prover: newProver(), reservedProver: newProver()}
+	return &service{source: served, monitor: monitor, wholeIndex: wholeIndex, prover: newProver(), reservedProver: newProver()}
 }
 
 // getBulkProver returns the prover whose workers the caller may use.

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package recordlog
+
+// PunchHole frees no disk space on this system.
+func (f *File) PunchHole(int64, int64) error { return nil }
