@@ -16,8 +16,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/internal/testkit/harness"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 )
 
@@ -51,7 +51,7 @@ type throughput struct {
 
 type bulkResult struct {
 	throughput
-	SmallPutLatency harness.Latency `json:"small_put_latency_ms"`
+	SmallPutLatency latency.Summary `json:"small_put_latency_ms"`
 }
 
 type benchmark struct {
@@ -140,7 +140,7 @@ func (b *benchmark) measureBulk(ctx context.Context, nodes *cluster, values []st
 		_, _ = nodes.getClient(index).Do(ctx, newSmallPut(index))
 		latencies[index] = time.Since(schedule.Start) - scheduled
 	})
-	return bulkResult{<-bulkThroughput, harness.SummarizeLatency(latencies)}
+	return bulkResult{<-bulkThroughput, latency.Summarize(latencies)}
 }
 
 func newSmallPut(keyIndex int) clientv3.Op {

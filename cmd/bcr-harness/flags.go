@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,10 +22,8 @@ type runFlags struct {
 
 func (f *runFlags) bindFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.Uint64Var(&f.seed, "seed", 1, "seed of the claims and the faults")
-	flags.DurationVar(&f.overrides.Duration.Duration, "duration", 0, "duration of the load (default: the workload's)")
-	flags.Float64Var(&f.overrides.Rate, "rate", 0, "claims offered each second (default: the workload's)")
-	flags.IntVar(&f.overrides.BorrowerCount, "borrowers", 0, "closed-loop senders, for which --rate is an upper bound; 0 is open-loop (default: the workload's)")
+	f.bindSeed(command)
+	f.bindPace(command)
 	flags.IntVar(&f.overrides.ReplicaCount, "replicas", 0, "number of replicas (default: the workload's)")
 	flags.IntVar(&f.overrides.GatewayCount, "gateways", 0, "number of gateways (default: the workload's)")
 	flags.IntVar(&f.overrides.WatcherCount, "watchers", 0, "number of watchers (default: the workload's)")
@@ -37,7 +36,27 @@ func (f *runFlags) bindFlags(command *cobra.Command) {
 	flags.StringArrayVar(&f.options.NodeArgs, "node-arg", nil, "extra `argument` of each replica; repeatable")
 	flags.StringVar(&f.options.ProfileDirectory, "profile-dir", "", "`directory` for CPU profiles of the first third of the load")
 	bindJSONFlag(command, &f.isJSON)
-	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	f.options.Logger = newLogger(command)
+}
+
+func newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}
+
+func (f *runFlags) bindSeed(command *cobra.Command) {
+	command.Flags().Uint64Var(&f.seed, "seed", 1, "seed of the claims and the faults")
+}
+
+func (f *runFlags) bindPace(command *cobra.Command) {
+	flags := command.Flags()
+	flags.DurationVar(&f.overrides.Duration.Duration, "duration", 0, "duration of the load (default: the workload's)")
+	flags.Float64Var(&f.overrides.Rate, "rate", 0, "claims offered each second (default: the workload's)")
+	flags.IntVar(&f.overrides.BorrowerCount, "borrowers", 0, "closed-loop senders, for which --rate is an upper bound; 0 is open-loop (default: the workload's)")
+}
+
+func bindStartTime(command *cobra.Command, startTime *time.Time) {
+	command.Flags().TimeVar(startTime, "start-time", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 `time` at which the load starts, for several harnesses on one cluster (default: when prepared)")
 }
 
 func bindJSONFlag(command *cobra.Command, isJSON *bool) {
@@ -57,6 +76,8 @@ func (f *runFlags) loadWorkload(command *cobra.Command, path string) (*workload.
 		"duration":          func() { config.Duration = f.overrides.Duration },
 		"rate":              func() { config.Rate = f.overrides.Rate },
 		"borrowers":         func() { config.BorrowerCount = f.overrides.BorrowerCount },
+		"claims":            func() { config.BookClaimCount = f.overrides.BookClaimCount },
+		"blocks":            func() { config.BookBlockCount = f.overrides.BookBlockCount },
 		"replicas":          func() { config.ReplicaCount = f.overrides.ReplicaCount },
 		"gateways":          func() { config.GatewayCount = f.overrides.GatewayCount },
 		"watchers":          func() { config.WatcherCount = f.overrides.WatcherCount },

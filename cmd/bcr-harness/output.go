@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
 // printResult prints result as JSON, or through printText with its tab-separated columns aligned.
@@ -72,9 +73,9 @@ func printReport(output io.Writer, report *harness.Report) {
 		report.MembersPerSecond, report.SentClaimsPerSecond, report.SealedPerSecond, report.SettledPerSecond, report.ClaimsPerSecond)
 }
 
-func printLatency(output io.Writer, name string, latency harness.Latency) {
-	if latency.Count > 0 {
-		fmt.Fprintf(output, "%s latency\tp50 %.1f ms, p99 %.1f ms, max %.1f ms over %d\n", name, latency.P50, latency.P99, latency.Max, latency.Count)
+func printLatency(output io.Writer, name string, summary latency.Summary) {
+	if summary.Count > 0 {
+		fmt.Fprintf(output, "%s latency\tp50 %.1f ms, p99 %.1f ms, max %.1f ms over %d\n", name, summary.P50, summary.P99, summary.Max, summary.Count)
 	}
 }
 

@@ -2,7 +2,7 @@ package main
 
 import (
 	"errors"
-	"time"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -30,20 +30,9 @@ func newRunCommand() *cobra.Command {
 			if running := flags.options.Running; running.GenesisPath == "" && (len(running.ReplicaURLs)+len(running.GatewayURLs) > 0 || running.SourceURL != "") {
 				return errors.New("--registry, --gateway and --source need --genesis and --key")
 			}
-			runner, err := harness.New(flags.options)
-			if err != nil {
-				return err
-			}
-			defer runner.Close()
-			var report *harness.Report
-			err = ballast.RunWithBallast(func() (err error) { // The generator's garbage collection counts as latency.
-				report, err = runner.Run(command.Context(), config, flags.seed)
-				return err
+			return runWithHarness(command, &flags, printReport, func(runner *harness.Harness) (*harness.Report, error) {
+				return runner.Run(command.Context(), config, flags.seed)
 			})
-			if report == nil {
-				return err
-			}
-			return errors.Join(err, printResult(command, flags.isJSON, report, printReport), checkViolationCount(report.ViolationCount))
 		},
 	}
 	flags.bindFlags(command)
@@ -55,8 +44,33 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&running.ReplicaURLs, "registry", nil, "`URLs` of its replicas (default: those in genesis)")
 	command.Flags().StringSliceVar(&running.GatewayURLs, "gateway", nil, "`URLs` of its gateways")
 	command.Flags().StringVar(&running.SourceURL, "source", "", "`URL` of its source, for a workload with refuters")
-	command.Flags().TimeVar(&flags.options.StartTime, "start-time", time.Time{}, []string{time.RFC3339},
-		"RFC 3339 `time` at which the load starts, for several harnesses on one cluster (default: when prepared)")
+	bindStartTime(command, &flags.options.StartTime)
 	command.MarkFlagsRequiredTogether("genesis", "key")
 	return command
+}
+
+// checkedReport is a pointer to a report.
+type checkedReport interface {
+	comparable
+	CountViolations() int
+}
+
+// runWithHarness prints the report that run returns, if any, and fails if that has a violation.
+func runWithHarness[Report checkedReport](
+	command *cobra.Command, flags *runFlags, printText func(io.Writer, Report), run func(*harness.Harness) (Report, error),
+) error {
+	runner, err := harness.New(flags.options)
+	if err != nil {
+		return err
+	}
+	defer runner.Close()
+	var report, noReport Report
+	err = ballast.RunWithBallast(func() (err error) { // The generator's garbage collection counts as latency.
+		report, err = run(runner)
+		return err
+	})
+	if report == noReport {
+		return err
+	}
+	return errors.Join(err, printResult(command, flags.isJSON, report, printText), checkViolationCount(report.CountViolations()))
 }

@@ -15,10 +15,13 @@ import (
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/fullbook"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
+
+const maxErrorOutputBytes = 2000
 
 // cluster is the cluster of one run.
 type cluster struct {
@@ -36,13 +39,14 @@ type cluster struct {
 	cores    affinity.Assignment
 	// agedCursor follows the decisions of the retained claims, if the workload has any.
 	agedCursor *bcrv1.Cursor
+	// book, unless it is nil, supplies the chain's length and the accounts that genesis funds.
+	book *fullbook.Book
 	// lacksSweepQuorum is set if fewer watchers run than the sweep threshold.
 	lacksSweepQuorum bool
 }
 
-func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, runDirectory string, seed uint64) (*cluster, error) {
-	target := &cluster{sourceDirectory: h.options.SourceDirectory}
-	var err error
+// openCluster completes target, or closes it after an error.
+func (h *Harness) openCluster(ctx context.Context, target *cluster, config *workload.Workload, runDirectory string, seed uint64) (err error) {
 	if h.options.Running.GenesisPath != "" {
 		if err = target.attachRunningCluster(h.options.Running, config); err == nil && h.options.AgedDirectory != "" {
 			target.agedCursor = new(bcrv1.Cursor)
@@ -60,9 +64,8 @@ func (h *Harness) openCluster(ctx context.Context, config *workload.Workload, ru
 	}
 	if err != nil {
 		target.close()
-		return nil, err
 	}
-	return target, nil
+	return err
 }
 
 func (c *cluster) connectClients() error {
@@ -135,6 +138,14 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	}
 	if err := h.configureHosts(target, config, &clusterConfig); err != nil {
 		return err
+	}
+	if target.book != nil {
+		clusterConfig.Balances, clusterConfig.SourceArgs = target.book.ListBalances(), []string{"--blocks", fmt.Sprint(target.book.Chain.BlockCount)}
+		// A source that serves builds its tables for proofs in the background, which would fall into the timed part.
+		build := exec.CommandContext(ctx, h.options.Binary, append([]string{"source", "build", "--data-dir", target.sourceDirectory, "--preset", config.Chain}, clusterConfig.SourceArgs...)...)
+		if output, err := build.CombinedOutput(); err != nil {
+			return fmt.Errorf("build the source: %w: %s", err, output[max(len(output)-maxErrorOutputBytes, 0):])
+		}
 	}
 	if config.RetainedClaimCount > 0 {
 		if target.agedCursor, err = h.installAgedCluster(ctx, config, clusterConfig, seed); err != nil {

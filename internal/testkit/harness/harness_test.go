@@ -31,14 +31,19 @@ func loadShortWorkload(t *testing.T, name string, duration time.Duration) *workl
 	return config
 }
 
-func runWorkload(t *testing.T, config *workload.Workload, options Options) *Report {
+func newTestHarness(t *testing.T, options Options) *Harness {
 	t.Helper()
 	options.Binary, options.Directory = devnettest.BuildBinary(t), t.TempDir()
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	runner, err := New(options)
 	require.NoError(t, err)
-	defer runner.Close()
-	report, err := runner.Run(t.Context(), config, 1)
+	t.Cleanup(func() { runner.Close() })
+	return runner
+}
+
+func runWorkload(t *testing.T, config *workload.Workload, options Options) *Report {
+	t.Helper()
+	report, err := newTestHarness(t, options).Run(t.Context(), config, 1)
 	require.NoError(t, err)
 	return report
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
 func TestCleanContinuesWithoutTwoWholeHosts(t *testing.T) {
@@ -15,7 +16,7 @@ func TestCleanContinuesWithoutTwoWholeHosts(t *testing.T) {
 	require.Len(t, report.Faults, 1)
 	require.Len(t, report.Faults[0].ReplicaIDs, 2)
 	// Had any link stopped, CLEAN would have ended 10 s into the fault.
-	stoppedLinkGapMs := report.Faults[0].EndMs - report.Faults[0].StartMs - toMilliseconds(history.PromisedMaxLag)
+	stoppedLinkGapMs := report.Faults[0].EndMs - report.Faults[0].StartMs - latency.ToMilliseconds(history.PromisedMaxLag)
 	t.Logf("verdicts: %+v; certificates: %+v", report.Book.Verdicts, report.Book.Certificates)
 	require.Less(t, report.Book.Verdicts.LongestGapMs, stoppedLinkGapMs-1000)
 	require.Less(t, report.Book.Certificates.LongestGapMs, stoppedLinkGapMs-1000)

@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 )
 
@@ -126,7 +127,7 @@ func (l faultLog) addTo(recorded *history.History, sweepThreshold int) (reports 
 		}
 		reports = append(reports, Fault{
 			Kind: record.Kind, ReplicaIDs: record.ReplicaIDs, Detail: record.Detail, QuorumLost: record.QuorumLost,
-			StartMs: toMilliseconds(interval.Start), EndMs: toMilliseconds(interval.End),
+			StartMs: latency.ToMilliseconds(interval.Start), EndMs: latency.ToMilliseconds(interval.End),
 		})
 	}
 	return reports

@@ -8,13 +8,14 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 )
 
 // summarizeNoQuorumWaits measures how long running replicas without a quorum held write attempts. An attempt of any
 // outcome counts with its overlap with a quorum outage. A refusal outside the outages, as from an isolated replica,
 // counts in full.
-func summarizeNoQuorumWaits(analysis *checker.Analysis, injected []Fault) Latency {
+func summarizeNoQuorumWaits(analysis *checker.Analysis, injected []Fault) latency.Summary {
 	var waits []time.Duration
 	for write := range analysis.YieldWrites {
 		var wait time.Duration
@@ -28,11 +29,11 @@ func summarizeNoQuorumWaits(analysis *checker.Analysis, injected []Fault) Latenc
 			waits = append(waits, wait)
 		}
 	}
-	return SummarizeLatency(waits)
+	return latency.Summarize(waits)
 }
 
 func (f Fault) pausesReplicaOf(call *history.Call) bool {
 	isPaused := f.Kind == faults.Pause && slices.Contains(f.ReplicaIDs, uint64(call.ReplicaIndex)+1) ||
 		f.Kind == faults.GatewayPause && call.ReplicaIndex >= load.FirstGatewayIndex
-	return isPaused && f.StartMs < toMilliseconds(call.End) && toMilliseconds(call.Start) < f.EndMs
+	return isPaused && f.StartMs < latency.ToMilliseconds(call.End) && latency.ToMilliseconds(call.Start) < f.EndMs
 }

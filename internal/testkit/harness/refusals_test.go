@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
 func TestNoQuorumWaitCountsOnlyTheOutageOnRunningReplicas(t *testing.T) {
@@ -21,5 +22,5 @@ func TestNoQuorumWaitCountsOnlyTheOutageOnRunningReplicas(t *testing.T) {
 		Availability: history.Availability{{Start: 2 * time.Second, End: 5 * time.Second}},
 	}
 	pause := Fault{Kind: faults.Pause, ReplicaIDs: []uint64{2}, StartMs: 2000, EndMs: 5000}
-	require.Equal(t, Latency{P50: 1000, P99: 1000, Max: 1000, Count: 1}, summarizeNoQuorumWaits(analysis, []Fault{pause}))
+	require.Equal(t, latency.Summary{P50: 1000, P99: 1000, Max: 1000, Count: 1}, summarizeNoQuorumWaits(analysis, []Fault{pause}))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
 const (
@@ -40,10 +41,10 @@ func measureAvailability(lenders []history.Lender, isCertified bool, loadDuratio
 		var previous time.Duration
 		for _, cleanTime := range append(slices.Clone(lender.CleanTimes), loadDuration) {
 			gap := min(cleanTime, loadDuration) - previous
-			if result.LongestGapMs = max(result.LongestGapMs, toMilliseconds(gap)); gap < minGap {
+			if result.LongestGapMs = max(result.LongestGapMs, latency.ToMilliseconds(gap)); gap < minGap {
 				available += gap
 			} else {
-				result.Gaps = append(result.Gaps, Gap{lender.ReplicaIndex, toMilliseconds(previous), toMilliseconds(gap)})
+				result.Gaps = append(result.Gaps, Gap{lender.ReplicaIndex, latency.ToMilliseconds(previous), latency.ToMilliseconds(gap)})
 			}
 			previous += gap
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -19,8 +20,8 @@ import (
 type BookReport struct {
 	// LiquidationLatency is the time from the first replica's report of a checkpoint with a liquidation to EVENTS_FOUND on
 	// the slowest replica that was not down or recovering.
-	LiquidationLatency        Latency `json:"liquidation_latency_ms"`
-	SeriesClaimsPerCheckpoint float64 `json:"series_claims_per_checkpoint"`
+	LiquidationLatency        latency.Summary `json:"liquidation_latency_ms"`
+	SeriesClaimsPerCheckpoint float64         `json:"series_claims_per_checkpoint"`
 	// CleanShare is the share of CLEAN among the default verdicts on never-liquidated wallets, and CleanWalletResults
 	// counts those reads by reason or error.
 	CleanShare         float64        `json:"clean_share"`
@@ -60,7 +61,7 @@ func newBookReport(analysis *checker.Analysis, loadDuration time.Duration) *Book
 
 // measureLiquidationLatency measures, for each liquidation, the time from its checkpoint to EVENTS_FOUND on the slowest
 // replica. A replica that was down or recovering meanwhile counts only if all were.
-func measureLiquidationLatency(analysis *checker.Analysis, loadDuration time.Duration) Latency {
+func measureLiquidationLatency(analysis *checker.Analysis, loadDuration time.Duration) latency.Summary {
 	type probeKey struct {
 		wallet       common.Address
 		replicaIndex uint8
@@ -81,7 +82,7 @@ func measureLiquidationLatency(analysis *checker.Analysis, loadDuration time.Dur
 		}
 	}
 	maps.Copy(onAnyReplica, onRunningReplicas)
-	return SummarizeLatency(slices.Collect(maps.Values(onAnyReplica)))
+	return latency.Summarize(slices.Collect(maps.Values(onAnyReplica)))
 }
 
 // measureSeriesClaimRatio divides the series claims that end at the observed checkpoints, but the first, by their number.

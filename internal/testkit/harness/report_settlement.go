@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
 // addSettlements needs SealedPerSecond.
@@ -26,7 +27,7 @@ func (r *Report) addSettlements(analysis *checker.Analysis, loadDuration time.Du
 	if len(delays) == 0 {
 		firstFinalization = 0
 	}
-	r.FinalizationDelay, r.SettledPerSecond = SummarizeLatency(delays), measureSettledRate(settlementTimes, firstFinalization, loadDuration)
+	r.FinalizationDelay, r.SettledPerSecond = latency.Summarize(delays), measureSettledRate(settlementTimes, firstFinalization, loadDuration)
 	r.ClaimsPerSecond = min(r.SealedPerSecond, r.SettledPerSecond)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
 func TestLatencyUsesNearestRank(t *testing.T) {
@@ -15,7 +16,7 @@ func TestLatencyUsesNearestRank(t *testing.T) {
 	for milliseconds := 200; milliseconds > 0; milliseconds-- {
 		samples = append(samples, time.Duration(milliseconds)*time.Millisecond)
 	}
-	require.Equal(t, Latency{P50: 100, P99: 198, Max: 200, Count: 200}, SummarizeLatency(samples))
+	require.Equal(t, latency.Summary{P50: 100, P99: 198, Max: 200, Count: 200}, latency.Summarize(samples))
 }
 
 func TestMaxGapIncludesGapsThatOnlyOverlapTheRange(t *testing.T) {

@@ -111,7 +111,7 @@ func (c *cluster) waitForWatchers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, watcherStartTimeout)
 	defer cancel()
 	for index, process := range c.watchers.processes {
-		for c.scrapeMetrics(ctx, process.endpoint) == nil {
+		for c.ScrapeMetrics(ctx, process.url) == nil {
 			if err := cmp.Or(c.local.Watchers[index].CheckRunning(), wait.Sleep(ctx, watcherPollInterval)); err != nil {
 				return fmt.Errorf("wait for %s: %w", process.name, err)
 			}

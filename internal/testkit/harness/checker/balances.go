@@ -18,12 +18,12 @@ import (
 func (a *Analysis) checkSettlements(result *Result) {
 	for i := range a.Outcomes {
 		if outcome := &a.Outcomes[i]; outcome.Seal != nil && !a.Setup.AllowsOpenClaims {
-			result.checkCondition(outcome.Settlement != nil, "the bond of %+v never settled", &a.Claims[i])
+			result.CheckCondition(outcome.Settlement != nil, "the bond of %+v never settled", &a.Claims[i])
 		}
 	}
 	for i := range a.Decisions {
 		if decision := &a.Decisions[i]; decision.Kind == history.Settlement {
-			result.checkCondition(decision.Status == statusFinal || decision.Status == statusRefuted, "%+v settles a claim with status %v", decision, decision.Status)
+			result.CheckCondition(decision.Status == statusFinal || decision.Status == statusRefuted, "%+v settles a claim with status %v", decision, decision.Status)
 		}
 	}
 }
@@ -53,14 +53,14 @@ func (a *Analysis) listBalanceChecks(result *Result) (checks []balanceCheck) {
 		if read := &a.BalanceReads[i]; read.IsSuccess() {
 			checks = append(checks, balanceCheck{read.CommitIndex, func(state *balances) {
 				expected := state.getAccount(read.Account)
-				result.checkCondition(read.Funds == *expected, "the balance %+v differs from the feed's %+v", read, expected)
+				result.CheckCondition(read.Funds == *expected, "the balance %+v differs from the feed's %+v", read, expected)
 			}})
 		}
 	}
 	for i := range a.SupplyReads {
 		if read := &a.SupplyReads[i]; read.IsSuccess() {
 			checks = append(checks, balanceCheck{read.CommitIndex, func(state *balances) {
-				result.checkCondition(read.Total == state.genesisSupply && read.Funds == state.sum,
+				result.CheckCondition(read.Total == state.genesisSupply && read.Funds == state.sum,
 					"the supply %+v differs from the feed's %+v, with %d at genesis", read, &state.sum, state.genesisSupply)
 			}})
 		}
@@ -70,7 +70,7 @@ func (a *Analysis) listBalanceChecks(result *Result) (checks []balanceCheck) {
 			checks = append(checks, balanceCheck{write.CommitIndex, func(state *balances) {
 				planned := &a.Claims[write.Target]
 				funds := state.getAccount(planned.Account)
-				result.checkCondition(funds.Available < planned.Bond, "%+v was refused by %+v although its account had %+v", planned, write, funds)
+				result.CheckCondition(funds.Available < planned.Bond, "%+v was refused by %+v although its account had %+v", planned, write, funds)
 			}})
 		}
 	}
@@ -95,11 +95,11 @@ func (b *balances) getAccount(address common.Address) *history.Funds {
 }
 
 func (b *balances) applyDecision(decision *history.Decision, result *Result) {
-	result.checkCondition(decision.CommitIndex >= b.commitIndex, "the feed is out of order at %+v", decision)
+	result.CheckCondition(decision.CommitIndex >= b.commitIndex, "the feed is out of order at %+v", decision)
 	b.commitIndex = decision.CommitIndex
 	switch decision.Kind {
 	case history.GenesisBalance:
-		result.checkCondition(len(b.requests) == 0, "the genesis balance %+v follows another decision", decision)
+		result.CheckCondition(len(b.requests) == 0, "the genesis balance %+v follows another decision", decision)
 		b.genesisSupply += decision.Amount
 		b.creditAccount(decision.Account, decision.Amount)
 	case history.AppliedTransfer:
@@ -124,16 +124,16 @@ func (b *balances) creditAccount(account common.Address, amount uint64) {
 
 func (b *balances) debitAccount(decision *history.Decision, result *Result) {
 	_, isRepeated := b.requests[decision.ID]
-	result.checkCondition(!isRepeated, "%+v was applied twice", decision)
+	result.CheckCondition(!isRepeated, "%+v was applied twice", decision)
 	funds := b.getAccount(decision.Account)
-	result.checkCondition(funds.Available >= decision.Amount, "%+v overdraws %+v", decision, funds)
+	result.CheckCondition(funds.Available >= decision.Amount, "%+v overdraws %+v", decision, funds)
 	funds.Available -= decision.Amount
 	b.sum.Available -= decision.Amount
 }
 
 func (b *balances) settleBond(settlement *history.Decision, result *Result) {
 	seal := b.requests[settlement.ID]
-	if !result.checkCondition(seal != nil, "%+v settles a claim that is not open", settlement) {
+	if !result.CheckCondition(seal != nil, "%+v settles a claim that is not open", settlement) {
 		return
 	}
 	b.requests[settlement.ID] = nil
@@ -142,7 +142,7 @@ func (b *balances) settleBond(settlement *history.Decision, result *Result) {
 	if settlement.Status == statusRefuted {
 		expected = [3]uint64{0, bond / 2, bond - bond/2}
 	}
-	result.checkCondition(expected == [3]uint64{settlement.Amount, settlement.PaidAmount, settlement.BurnedAmount} && settlement.Account == seal.Account,
+	result.CheckCondition(expected == [3]uint64{settlement.Amount, settlement.PaidAmount, settlement.BurnedAmount} && settlement.Account == seal.Account,
 		"%+v does not settle the bond of %+v", settlement, seal)
 	b.getAccount(seal.Account).Escrowed -= bond
 	b.sum.Escrowed -= bond

@@ -31,12 +31,12 @@ func (a *Analysis) checkRefutations(result *Result) {
 		isWinner := outcome.IsRefuted() && outcome.Settlement.Counterparty == write.Payee
 		switch {
 		case write.IsSuccess():
-			result.checkCondition(isWinner && outcome.Settlement.CommitIndex == write.CommitIndex,
+			result.CheckCondition(isWinner && outcome.Settlement.CommitIndex == write.CommitIndex,
 				"the refutation %+v of claim %v was acknowledged, but the settlement is %+v", write, id, outcome.Settlement)
 		case !write.IsRetryable():
 			hasLost := write.Reason == apierror.ClaimSettled && outcome.Settlement != nil && !isWinner &&
 				a.FindCommitInterval(outcome.Settlement.CommitIndex).Start <= write.End
-			result.checkCondition(hasLost, "the valid refutation %+v of claim %v was refused, and the settlement is %+v", write, id, outcome.Settlement)
+			result.CheckCondition(hasLost, "the valid refutation %+v of claim %v was refused, and the settlement is %+v", write, id, outcome.Settlement)
 		}
 	}
 }
@@ -46,7 +46,7 @@ func (a *Analysis) checkSettledStatuses(result *Result) {
 	for i := range a.ClaimReads {
 		if read := &a.ClaimReads[i]; read.IsSuccess() && read.Status != statusOpen {
 			settlement := a.Outcomes[read.ClaimIndex].Settlement
-			result.checkCondition(settlement != nil && settlement.Status == read.Status && settlement.Counterparty == read.Payee,
+			result.CheckCondition(settlement != nil && settlement.Status == read.Status && settlement.Counterparty == read.Payee,
 				"claim %v was reported as %+v, but the settlement is %+v", &a.Claims[read.ClaimIndex].ID, read, settlement)
 		}
 	}
@@ -64,7 +64,7 @@ func (a *Analysis) checkWindows(result *Result) {
 }
 
 func requireElapsedWindow(result *Result, outcome *Outcome, windowMs uint64) {
-	result.checkCondition(outcome.Settlement.ClockMs >= outcome.Seal.ClockMs+windowMs,
+	result.CheckCondition(outcome.Settlement.ClockMs >= outcome.Seal.ClockMs+windowMs,
 		"a claim became final before its window had elapsed: %+v, %+v", outcome.Seal, outcome.Settlement)
 }
 
@@ -93,7 +93,7 @@ func (a *Analysis) requireFullWindow(result *Result, seal *history.Decision, sen
 		End:   a.FindCommitInterval(eventCommitIndex).End,
 	}
 	available := a.MeasureAvailableTime(open)
-	result.checkCondition(available >= window-window/driftDivisor,
+	result.CheckCondition(available >= window-window/driftDivisor,
 		"claim %v was sealed at commit index %d and %s at %d, both within %+v, which had a quorum for only %v of its window of %v",
 		&seal.ID, seal.CommitIndex, event, eventCommitIndex, open, available, window)
 }
@@ -122,7 +122,7 @@ func (a *Analysis) checkClock(result *Result) {
 	spanStart := 0
 	for i := 1; i < len(readings); i++ {
 		reading := &readings[i]
-		result.checkCondition(reading.ClockMs >= readings[i-1].ClockMs, "the clock ran backwards from %+v to %+v", &readings[i-1], reading)
+		result.CheckCondition(reading.ClockMs >= readings[i-1].ClockMs, "the clock ran backwards from %+v to %+v", &readings[i-1], reading)
 		for ; reading.Start-readings[spanStart].Start > baselineSpan; spanStart++ {
 			if best := slices.MaxFunc(readings[spanStart:i], compareLeads); baseline == nil || compareLeads(best, *baseline) < 0 {
 				baseline = &best
@@ -132,7 +132,7 @@ func (a *Analysis) checkClock(result *Result) {
 			continue
 		}
 		gain := measureLead(reading, reading.End) - measureLead(baseline, baseline.Start)
-		if !result.checkCondition(gain <= maxPendingCredit+(reading.End-baseline.Start)/driftDivisor,
+		if !result.CheckCondition(gain <= maxPendingCredit+(reading.End-baseline.Start)/driftDivisor,
 			"the clock advanced by %v more than the time with a quorum from %+v to %+v", gain, baseline, reading) {
 			baseline, spanStart = nil, i // This reports each jump once.
 		}
@@ -147,7 +147,7 @@ func (a *Analysis) checkSweep(result *Result) {
 			continue
 		}
 		if planned.Truth.HasOmission() && !a.Setup.AllowsFalseFinals {
-			result.checkCondition(!outcome.IsFinal(), "the false claim %+v, sealed during %+v, became final: %+v",
+			result.CheckCondition(!outcome.IsFinal(), "the false claim %+v, sealed during %+v, became final: %+v",
 				planned, a.FindCommitInterval(outcome.Seal.CommitIndex), outcome.Settlement)
 		}
 		a.requireSweepQuorum(result, outcome)
@@ -156,7 +156,7 @@ func (a *Analysis) checkSweep(result *Result) {
 
 func (a *Analysis) requireSweepQuorum(result *Result, outcome *Outcome) {
 	if outageEnd := a.findSweepOutageEnd(outcome.Seal); outageEnd > 0 {
-		result.checkCondition(!outcome.IsFinal() || a.FindCommitInterval(outcome.Settlement.CommitIndex).End >= outageEnd,
+		result.CheckCondition(!outcome.IsFinal() || a.FindCommitInterval(outcome.Settlement.CommitIndex).End >= outageEnd,
 			"claim %v was sealed and became final during the sweep outage that ended at %v", &outcome.Seal.ID, outageEnd)
 	}
 }

@@ -22,9 +22,9 @@ type Result struct {
 	Examples       []string `json:"examples,omitempty"`
 }
 
-// checkCondition counts one condition, and a violation if it is false. Pass records by pointer: args are built for every
+// CheckCondition counts one condition, and a violation if it is false. Pass records by pointer: args are built for every
 // call.
-func (r *Result) checkCondition(condition bool, format string, args ...any) bool {
+func (r *Result) CheckCondition(condition bool, format string, args ...any) bool {
 	r.CheckedCount++
 	if condition {
 		return true
@@ -33,6 +33,13 @@ func (r *Result) checkCondition(condition bool, format string, args ...any) bool
 		r.Examples = append(r.Examples, fmt.Sprintf(format, args...))
 	}
 	return false
+}
+
+// Merge adds the conditions of other.
+func (r *Result) Merge(other Result) {
+	r.CheckedCount += other.CheckedCount
+	r.ViolationCount += other.ViolationCount
+	r.Examples = append(r.Examples, other.Examples[:min(len(other.Examples), maxExampleCount-len(r.Examples))]...)
 }
 
 // Results holds one Result for each check.
@@ -80,11 +87,11 @@ func (a *Analysis) Check() Results {
 // checkRun reports the failures that the run recorded, and a run that tested nothing.
 func (a *Analysis) checkRun(result *Result) {
 	for _, failure := range a.Failures {
-		result.checkCondition(false, "%s", failure)
+		result.CheckCondition(false, "%s", failure)
 	}
 	hasSeal := false
 	for i := range a.Outcomes {
 		hasSeal = hasSeal || a.Outcomes[i].Seal != nil
 	}
-	result.checkCondition(hasSeal, "none of the %d planned claims is sealed in the decision feed", len(a.Claims))
+	result.CheckCondition(hasSeal, "none of the %d planned claims is sealed in the decision feed", len(a.Claims))
 }

@@ -18,10 +18,10 @@ func (a *Analysis) checkReadFreshness(result *Result) {
 		if read.IsRetryable() {
 			continue
 		}
-		if !result.checkCondition(read.IsSuccess() || read.Reason == apierror.NotFound, "the valid read %+v was refused", read) {
+		if !result.CheckCondition(read.IsSuccess() || read.Reason == apierror.NotFound, "the valid read %+v was refused", read) {
 			continue
 		}
-		result.checkCondition(read.CommitIndex > 0 && a.FindCommitInterval(read.CommitIndex+1).End >= read.Start,
+		result.CheckCondition(read.CommitIndex > 0 && a.FindCommitInterval(read.CommitIndex+1).End >= read.Start,
 			"the read %+v has no commit index, or a lower one than a response that preceded it", read)
 	}
 }
@@ -31,7 +31,7 @@ func (a *Analysis) checkStatuses(result *Result) {
 	for i := range a.ClaimReads {
 		if read := &a.ClaimReads[i]; !read.IsRetryable() {
 			expected := a.Outcomes[read.ClaimIndex].getStatus(read.CommitIndex)
-			result.checkCondition(read.Status == expected, "claim %v has the status %v at the commit index of %+v", &a.Claims[read.ClaimIndex].ID, expected, read)
+			result.CheckCondition(read.Status == expected, "claim %v has the status %v at the commit index of %+v", &a.Claims[read.ClaimIndex].ID, expected, read)
 		}
 	}
 }
@@ -96,13 +96,13 @@ func (a *Analysis) checkRequests(result *Result, writes []history.Write, request
 		id, decision := getRequest(write.Target)
 		switch {
 		case write.IsSuccess():
-			result.checkCondition(decision != nil && decision.CommitIndex == write.CommitIndex,
+			result.CheckCondition(decision != nil && decision.CommitIndex == write.CommitIndex,
 				"request %v was acknowledged by %+v, but the feed has %+v", id, write, decision)
 		case !write.IsRetryable():
 			// A refusal for funds that is not stored covers only its own attempt: another may find funds later.
 			allowsLaterSeal := write.Reason == apierror.InsufficientFunds && !write.IsStored
 			isUnapplied := decision == nil || (allowsLaterSeal && decision.CommitIndex > write.CommitIndex)
-			result.checkCondition(isLegalRefusal(write) && isUnapplied, "request %v was refused by %+v, and the feed has %+v", id, write, decision)
+			result.CheckCondition(isLegalRefusal(write) && isUnapplied, "request %v was refused by %+v, and the feed has %+v", id, write, decision)
 		}
 	}
 	for index, summary := range summarizeAttempts(writes, requestCount) {
@@ -113,6 +113,6 @@ func (a *Analysis) checkRequests(result *Result, writes []history.Write, request
 }
 
 func (a *Analysis) requireEffectiveAttempt(result *Result, decision *history.Decision, summary attemptSummary) {
-	result.checkCondition(summary.firstEffectiveStart < a.FindCommitInterval(decision.CommitIndex).End,
+	result.CheckCondition(summary.firstEffectiveStart < a.FindCommitInterval(decision.CommitIndex).End,
 		"%+v took effect although every attempt until then was refused", decision)
 }

@@ -21,12 +21,12 @@ func (a *Analysis) checkCleanVerdicts(result *Result) {
 		}
 		cleanEnd := max(read.SweptEnd, read.FinalEnd)
 		if attestedHeight, isKnown := a.FindAttestedHeight(read.Start - read.MaxLag); isKnown {
-			result.checkCondition(read.RequiredEnd > attestedHeight && read.SweptEnd >= read.RequiredEnd,
+			result.CheckCondition(read.RequiredEnd > attestedHeight && read.SweptEnd >= read.RequiredEnd,
 				"the verdict %+v is CLEAN without swept coverage of height %d, which was attested %v earlier", read, attestedHeight, read.MaxLag)
 			cleanEnd = max(cleanEnd, attestedHeight+1)
 		}
 		if height, isLiquidated := a.FirstLiquidationHeights[read.Policy.Subject]; isLiquidated {
-			result.checkCondition(height >= cleanEnd, "the verdict %+v is CLEAN, but the wallet was liquidated at height %d", read, height)
+			result.CheckCondition(height >= cleanEnd, "the verdict %+v is CLEAN, but the wallet was liquidated at height %d", read, height)
 		}
 	}
 }
@@ -44,7 +44,7 @@ func (a *Analysis) checkConfirmedHeads(result *Result) {
 		if read.MaxLag > 0 && read.Kind == clean {
 			elapsedMs := a.Setup.StartTime.Add(read.Start-promisedConfirmationAge).UnixMilli() - int64(a.Setup.GenesisTimeMs)
 			finalizedHeight := uint64(max(elapsedMs, 0)) / a.Setup.BlockIntervalMs
-			result.checkCondition(read.SweptEnd > finalizedHeight,
+			result.CheckCondition(read.SweptEnd > finalizedHeight,
 				"the verdict %+v is CLEAN without swept coverage of height %d, which was final %v earlier", read, finalizedHeight, promisedConfirmationAge)
 		}
 	}
@@ -66,6 +66,6 @@ func (a *Analysis) checkVerdictChanges(result *Result) {
 		cleanTime, wasClean := cleanTimes[read.Policy.Subject]
 		hasChange = hasChange || (wasClean && read.MaxLag > 0 && read.Kind == eventsFound && read.Start >= cleanTime)
 	}
-	result.checkCondition(len(cleanTimes) > 0, "no default verdict is CLEAN")
-	result.checkCondition(hasChange, "no default verdict changed from CLEAN to EVENTS_FOUND")
+	result.CheckCondition(len(cleanTimes) > 0, "no default verdict is CLEAN")
+	result.CheckCondition(hasChange, "no default verdict changed from CLEAN to EVENTS_FOUND")
 }

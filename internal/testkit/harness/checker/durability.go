@@ -15,7 +15,7 @@ func (a *Analysis) checkSeals(result *Result) {
 			continue
 		}
 		planned, seal := &a.Claims[write.Target], a.Outcomes[write.Target].Seal
-		result.checkCondition(seal != nil && seal.CommitIndex == write.CommitIndex && seal.StatementID == planned.ID && seal.Amount == planned.Bond,
+		result.CheckCondition(seal != nil && seal.CommitIndex == write.CommitIndex && seal.StatementID == planned.ID && seal.Amount == planned.Bond,
 			"claim %v was acknowledged by %+v, but the feed has the seal %+v", &planned.ID, write, seal)
 	}
 }
@@ -25,20 +25,20 @@ func (a *Analysis) checkClaimContents(result *Result) {
 	checkReadable := func(read *history.Call, claimIndex int) bool {
 		if !read.IsRetryable() {
 			isEarly := read.Reason == apierror.NotFound && read.Start <= a.sealAttempts[claimIndex].acknowledgedTime
-			result.checkCondition(read.IsSuccess() || isEarly, "claim %v is not readable: %+v", &a.Claims[claimIndex].ID, read)
+			result.CheckCondition(read.IsSuccess() || isEarly, "claim %v is not readable: %+v", &a.Claims[claimIndex].ID, read)
 		}
 		return read.IsSuccess()
 	}
 	for i := range a.ClaimReads {
 		if read := &a.ClaimReads[i]; checkReadable(&read.Call, read.ClaimIndex) {
 			planned := &a.Claims[read.ClaimIndex]
-			result.checkCondition(read.StatementID == planned.ID, "claim %v has changed: %+v", &planned.ID, read)
+			result.CheckCondition(read.StatementID == planned.ID, "claim %v has changed: %+v", &planned.ID, read)
 		}
 	}
 	for i := range a.MemberReads {
 		if read := &a.MemberReads[i]; checkReadable(&read.Call, read.ClaimIndex) {
 			planned := &a.Claims[read.ClaimIndex]
-			result.checkCondition(read.MemberCount == planned.MemberCount && read.MembersDigest == planned.MembersDigest,
+			result.CheckCondition(read.MemberCount == planned.MemberCount && read.MembersDigest == planned.MembersDigest,
 				"the members of %+v have changed: %+v", planned, read)
 		}
 	}

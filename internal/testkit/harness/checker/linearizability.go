@@ -82,7 +82,7 @@ func (o observations[Key]) yieldIntervals(yield func(Key, history.Interval) bool
 func (a *Analysis) checkLinearizability(result *Result) {
 	for claimIndex, operations := range a.listClaimOperations() {
 		outcome := porcupine.CheckOperationsTimeout(claimModel, operations, searchTimeout)
-		result.checkCondition(outcome == porcupine.Ok, "the %d operations on claim %v are not linearizable (Porcupine: %s)",
+		result.CheckCondition(outcome == porcupine.Ok, "the %d operations on claim %v are not linearizable (Porcupine: %s)",
 			len(operations), &a.Claims[claimIndex].ID, outcome)
 		if outcome == porcupine.Unknown {
 			return

@@ -45,7 +45,7 @@ func (u *unplannedClaim) findOmission(decision *history.Decision) int {
 
 func (a *Analysis) checkUnplannedSeals(result *Result) {
 	for _, sealed := range a.unplannedClaims {
-		result.checkCondition(sealed.Seal.StatementID == sealed.Seal.ID, "the statement of %+v is not the signed one", sealed.Seal)
+		result.CheckCondition(sealed.Seal.StatementID == sealed.Seal.ID, "the statement of %+v is not the signed one", sealed.Seal)
 	}
 }
 
@@ -64,17 +64,17 @@ func (a *Analysis) checkUnplannedWindows(result *Result) {
 func (a *Analysis) checkUnplannedSettlements(result *Result) {
 	for _, sealed := range a.unplannedClaims {
 		if !a.Setup.AllowsOpenClaims && sealed.Seal.CommitIndex <= a.Setup.SettledCommitIndex && sealed.Seal.WindowMs <= a.Setup.WindowMs {
-			result.checkCondition(sealed.IsFinal() || sealed.IsRefuted(), "the bond of %+v has the settlement %+v", sealed.Seal, sealed.Settlement)
+			result.CheckCondition(sealed.IsFinal() || sealed.IsRefuted(), "the bond of %+v has the settlement %+v", sealed.Seal, sealed.Settlement)
 		}
 	}
 }
 
 func (a *Analysis) checkUnplannedProofs(result *Result) {
 	for _, sealed := range a.unplannedClaims {
-		result.checkCondition(int(sealed.Seal.MemberCount) <= len(sealed.events) && sealed.Seal.ThroughHeight <= a.Setup.OracleHeight,
+		result.CheckCondition(int(sealed.Seal.MemberCount) <= len(sealed.events) && sealed.Seal.ThroughHeight <= a.Setup.OracleHeight,
 			"%+v exceeds the oracle, which finds %d events through height %d", sealed.Seal, len(sealed.events), a.Setup.OracleHeight)
 		for _, decision := range sealed.listOmissions() {
-			result.checkCondition(!sealed.isComplete() && sealed.findOmission(decision) >= 0, "the event of %+v is not an omission from %+v", decision, sealed.Seal)
+			result.CheckCondition(!sealed.isComplete() && sealed.findOmission(decision) >= 0, "the event of %+v is not an omission from %+v", decision, sealed.Seal)
 		}
 	}
 }
@@ -84,8 +84,8 @@ func (a *Analysis) checkUnplannedSweep(result *Result) {
 		if sealed.Seal.Class != history.SeriesClaim {
 			continue
 		}
-		result.checkCondition(sealed.isComplete() || !sealed.IsFinal(), "the series claim %+v became final, but its scope has %d events", sealed.Seal, len(sealed.events))
-		result.checkCondition(sealed.isComplete() || !slices.Contains(a.Setup.Keepers, sealed.Seal.Account),
+		result.CheckCondition(sealed.isComplete() || !sealed.IsFinal(), "the series claim %+v became final, but its scope has %d events", sealed.Seal, len(sealed.events))
+		result.CheckCondition(sealed.isComplete() || !slices.Contains(a.Setup.Keepers, sealed.Seal.Account),
 			"a keeper process bonded %+v, but its scope has %d events", sealed.Seal, len(sealed.events))
 		a.requireSweepQuorum(result, &sealed.Outcome)
 	}

@@ -19,7 +19,7 @@ func (a *Analysis) checkVerdicts(result *Result) {
 		}
 		switch wallet := wallets.getRecord(read.Policy); {
 		case wallet.hasProvenEvent(read.CommitIndex, read.Policy.FromHeight):
-			result.checkCondition(read.Kind == eventsFound && read.Height >= read.Policy.FromHeight && wallet.hasProvenEvent(read.CommitIndex, read.Height),
+			result.CheckCondition(read.Kind == eventsFound && read.Height >= read.Policy.FromHeight && wallet.hasProvenEvent(read.CommitIndex, read.Height),
 				"the verdict %+v has the wrong kind or height; expected %v", read, eventsFound)
 		case read.MaxLag == 0:
 			checkPastVerdict(result, &wallet, read)
@@ -38,14 +38,14 @@ func checkPastVerdict(result *Result, wallet *walletRecord, read *history.Verdic
 		expected, countsWhileOpen = pending, acceptEveryClaim
 	}
 	isHeightCovered := expected == unknown || (read.Height >= read.Policy.ThroughHeight && wallet.isCovered(read, read.Height+1, countsWhileOpen))
-	result.checkCondition(read.Kind == expected && isHeightCovered, "the verdict %+v has the wrong kind or height; expected %v", read, expected)
+	result.CheckCondition(read.Kind == expected && isHeightCovered, "the verdict %+v has the wrong kind or height; expected %v", read, expected)
 }
 
 // checkCurrentVerdict checks a verdict with a tail on a wallet without a proven event. The feed shows neither watermarks
 // nor the head that a replica requires, so this takes the verdict's own heights, and checkCleanVerdicts bounds them.
 func (a *Analysis) checkCurrentVerdict(result *Result, wallet *walletRecord, read *history.VerdictRead) {
 	mayBeSwept := func(outcome *Outcome) bool { return a.findSweepOutageEnd(outcome.Seal) <= read.End }
-	result.checkCondition(wallet.isCovered(read, read.FinalEnd, acceptNoClaim) && wallet.isCovered(read, read.SweptEnd, mayBeSwept),
+	result.CheckCondition(wallet.isCovered(read, read.FinalEnd, acceptNoClaim) && wallet.isCovered(read, read.SweptEnd, mayBeSwept),
 		"the verdict %+v overstates its final or swept height", read)
 	isClaimed := wallet.isCovered(read, read.RequiredEnd, acceptEveryClaim)
 	var isJustified bool
@@ -61,7 +61,7 @@ func (a *Analysis) checkCurrentVerdict(result *Result, wallet *walletRecord, rea
 	default:
 		isJustified = read.Kind == unknown
 	}
-	result.checkCondition(isJustified, "the claims at its commit index do not justify the kind of the verdict %+v", read)
+	result.CheckCondition(isJustified, "the claims at its commit index do not justify the kind of the verdict %+v", read)
 }
 
 // mayHaveClockAhead reports whether read overlaps a fault that set a replica's wall clock ahead.

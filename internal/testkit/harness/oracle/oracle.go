@@ -50,18 +50,12 @@ func ScanBlocks(ctx context.Context, blocks ledger.BlockReader, heights HeightRa
 	blockCount := heights.Through - heights.From + 1
 	partitions := make([][]Result, partitionCount)
 	err := parallel.ForEach(ctx, partitionCount, func(index int) error {
-		partitions[index] = newResults(len(queries))
-		var block ledger.Block
-		end := heights.From + blockCount*uint64(index+1)/partitionCount
-		for height := heights.From + blockCount*uint64(index)/partitionCount; height < end; height++ {
-			if err := blocks.ReadBlock(height, &block); err != nil {
-				return fmt.Errorf("read block %d: %w", height, err)
-			}
-			for i := range block.Events {
-				matcher.collectMatches(&block.Events[i], partitions[index])
-			}
-		}
-		return nil
+		results := newResults(len(queries))
+		partitions[index] = results
+		first, end := heights.From+blockCount*uint64(index)/partitionCount, heights.From+blockCount*uint64(index+1)/partitionCount
+		return matcher.scanRange(blocks, first, end, new(ledger.Block), func(found match, position ledger.Position) {
+			results[found.queryIndex][found.subject] = append(results[found.queryIndex][found.subject], position)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -104,9 +98,15 @@ func newMatcher(queries []Query) matcher {
 	return terms
 }
 
-// collectMatches appends the position of event to the list of each subject that it matches, once.
-func (m matcher) collectMatches(event *ledger.Event, results []Result) {
-	terms := m[event.Contract]
+// match is a subject for which an event matches a query.
+type match struct {
+	subject    common.Address
+	queryIndex int
+}
+
+// findMatches returns the matches of event, each once, in the memory of buffer.
+func (m matcher) findMatches(buffer []match, event *ledger.Event) []match {
+	matches, terms := buffer[:0], m[event.Contract]
 	for i := range terms {
 		term := &terms[i]
 		if len(event.Topics) == 0 || event.Topics[0] != term.Topic0 {
@@ -122,11 +122,44 @@ func (m matcher) collectMatches(event *ledger.Event, results []Result) {
 				continue
 			}
 		}
-		positions := results[term.queryIndex][subject]
-		if len(positions) == 0 || positions[len(positions)-1] != event.Position {
-			results[term.queryIndex][subject] = append(positions, event.Position)
+		if found := (match{subject, term.queryIndex}); !slices.Contains(matches, found) {
+			matches = append(matches, found)
 		}
 	}
+	return matches
+}
+
+// scanRange calls visit for each match in the blocks from height first, up to but excluding end, in ledger order.
+func (m matcher) scanRange(blocks ledger.BlockReader, first, end uint64, block *ledger.Block, visit func(match, ledger.Position)) error {
+	var matches []match
+	for height := first; height < end; height++ {
+		if err := blocks.ReadBlock(height, block); err != nil {
+			return fmt.Errorf("read block %d: %w", height, err)
+		}
+		for i := range block.Events {
+			matches = m.findMatches(matches, &block.Events[i])
+			for _, found := range matches {
+				visit(found, block.Events[i].Position)
+			}
+		}
+	}
+	return nil
+}
+
+// Filter finds the events of one list of terms in single blocks. It is safe for concurrent use.
+type Filter struct{ matcher matcher }
+
+// NewFilter returns the filter with terms.
+func NewFilter(terms []claim.Term) Filter { return Filter{newMatcher([]Query{{Terms: terms}})} }
+
+// ListMatches reads the block at height into block, and returns the log indexes of the events of subject in it.
+func (f Filter) ListMatches(blocks ledger.BlockReader, height uint64, subject common.Address, block *ledger.Block) (logIndexes []uint32, err error) {
+	err = f.matcher.scanRange(blocks, height, height+1, block, func(found match, position ledger.Position) {
+		if found.subject == subject {
+			logIndexes = append(logIndexes, position.LogIndex)
+		}
+	})
+	return logIndexes, err
 }
 
 // readAddress returns the address in a slot of event, if the slot exists and holds a zero-padded address.

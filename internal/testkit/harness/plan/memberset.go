@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -48,20 +47,13 @@ func (c *Corpus) takeMemberSet(random *rand.Rand, class workload.SizeClass, trut
 	poolIndex := useCounts[key] % poolSize
 	useCounts[key]++
 	if poolIndex == len(c.pools[key]) {
-		set, err := drawMemberSet(random, c.postings, chooseMemberCount(class, poolIndex), truth)
+		set, err := drawMemberSet(random, c.postings, class.ChooseMemberCount(poolIndex), truth)
 		if err != nil {
 			return nil, err
 		}
 		c.pools[key] = append(c.pools[key], set)
 	}
 	return c.pools[key][poolIndex], nil
-}
-
-// chooseMemberCount returns the size of the member set of class with setIndex. A low-discrepancy sequence keeps the mean
-// size of even a few sets near that of the distribution.
-func chooseMemberCount(class workload.SizeClass, setIndex int) int {
-	_, quantile := math.Modf(0.5 + float64(setIndex)*math.Phi)
-	return int(float64(class.MinMembers) * math.Pow(float64(class.MaxMembers+1)/float64(class.MinMembers), quantile))
 }
 
 // memberSetKey is equal for sets that are cut from the same events.
@@ -73,7 +65,7 @@ type memberSetKey struct {
 // drawUnusedMemberSet returns a member set that no other claim of the plan has.
 func (d *claimDrawer) drawUnusedMemberSet(class workload.SizeClass, truth history.Truth) (*memberSet, error) {
 	pool := poolKey{class.MinMembers, class.MaxMembers, truth}
-	memberCount := chooseMemberCount(class, d.useCounts[pool])
+	memberCount := class.ChooseMemberCount(d.useCounts[pool])
 	d.useCounts[pool]++
 	for range maxDrawAttempts {
 		set, err := drawMemberSet(d.random, d.corpus.postings, memberCount, truth)

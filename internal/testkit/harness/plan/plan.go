@@ -200,7 +200,7 @@ type claimDrawer struct {
 
 func (d *claimDrawer) drawContent(index int) (err error) {
 	planned := &d.Claims[index]
-	class := d.drawClass()
+	class := d.workload.DrawClass(d.random)
 	var set *memberSet
 	switch truth := d.drawTruth(class); {
 	case class.MaxMembers > 0 && d.workload.ProveAtSource:
@@ -223,16 +223,6 @@ func (d *claimDrawer) drawContent(index int) (err error) {
 	}
 	d.submissions[index].memberSetIndex = d.memberSetIndexes[set]
 	return nil
-}
-
-func (d *claimDrawer) drawClass() (class workload.SizeClass) {
-	remaining := d.random.Float64()
-	for _, class = range d.workload.Mix {
-		if remaining -= class.Share; remaining < 0 {
-			break
-		}
-	}
-	return class
 }
 
 // drawTruth takes the kinds of omission round-robin, so that a short run has all of them.

@@ -25,9 +25,9 @@ func (c *Corpus) NewRetainedClaimDrawer(config *workload.Workload) (func(*rand.R
 		drawn := claim.Claim{Bond: drawAmount(random), WindowMs: uint64(config.Window.Milliseconds())}
 		drawn.FromHeight = 1 + random.Uint64N(c.headHeight*7/10)
 		drawn.ThroughHeight = drawn.FromHeight + random.Uint64N(c.headHeight/10)
-		if class := drawer.drawClass(); class.MaxMembers > 0 {
+		if class := drawer.workload.DrawClass(drawer.random); class.MaxMembers > 0 {
 			drawn.Subject, drawn.Filter = new(c.chain.Wallet(random.IntN(trackedWalletCount))), unusedFilter
-			drawn.MemberCount = uint32(chooseMemberCount(class, random.IntN(class.MemberSetCount)))
+			drawn.MemberCount = uint32(class.ChooseMemberCount(random.IntN(class.MemberSetCount)))
 			return drawn
 		}
 		for drawn.Filter = c.filters[history.LiquidationFilter]; drawn.Subject == nil || len(c.liquidations[*drawn.Subject]) > 0; {

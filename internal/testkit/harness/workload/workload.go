@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -36,6 +37,13 @@ type Workload struct {
 	// RetainedClaimCount final claims of the workload's mix are in the registry before the run. Their positions and small
 	// bodies are random bytes, and large bodies are omitted.
 	RetainedClaimCount int `json:"retained_claims"`
+
+	// BookClaimCount, unless it is 0, makes this a workload of package fullbook: exactly that many claims, each from its own
+	// account. Duration is then the timeout of the load, Rate an upper bound, and BorrowerCount is for each generator. Of the
+	// keys that describe requests, only window, mix, false_share and audit_claims apply.
+	BookClaimCount int `json:"book_claims"`
+	// BookBlockCount, unless it is 0, replaces the block count of Chain in such a workload.
+	BookBlockCount int `json:"book_blocks"`
 
 	Duration Duration `json:"duration"`
 	// Rate is the number of claims offered each second.
@@ -116,6 +124,24 @@ type SizeClass struct {
 	MemberSetCount int `json:"member_sets"`
 }
 
+// ChooseMemberCount returns the size of the member set of c with setIndex. A low-discrepancy sequence keeps the mean
+// size of even a few sets near that of the distribution.
+func (c SizeClass) ChooseMemberCount(setIndex int) int {
+	_, quantile := math.Modf(0.5 + float64(setIndex)*math.Phi)
+	return int(float64(c.MinMembers) * math.Pow(float64(c.MaxMembers+1)/float64(c.MinMembers), quantile))
+}
+
+// DrawClass returns a class of the mix, with its share as the probability.
+func (w *Workload) DrawClass(random *rand.Rand) (class SizeClass) {
+	remaining := random.Float64()
+	for _, class = range w.Mix {
+		if remaining -= class.Share; remaining < 0 {
+			break
+		}
+	}
+	return class
+}
+
 // HostileClients run during the load, against each replica of a cluster that the harness started.
 type HostileClients struct {
 	StalledRefutationCount int `json:"stalled_refutations"`
@@ -175,11 +201,12 @@ func (w *Workload) Validate() error {
 		checkRange("retained_claims", w.RetainedClaimCount, 0, 1_000_000_000),
 		checkRange("duration", w.Duration.Duration, time.Millisecond, 24*time.Hour),
 		checkRange("rate", w.Rate, 0.001, maxRate),
-		checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount),
+		checkRange("book_claims", w.BookClaimCount, 0, MaxClaimCount),
+		checkRange("book_blocks", w.BookBlockCount, 0, math.MaxInt32),
 		checkRange("window", w.Window.Duration, time.Second, time.Hour),
 		checkRange("retry_timeout", w.RetryTimeout.Duration, 0, time.Hour),
 		checkRange("max_in_flight", w.MaxInFlight, 0, maxCount),
-		checkRange("borrowers", w.BorrowerCount, 0, maxCount),
+		checkRange("borrowers", w.BorrowerCount, min(w.BookClaimCount, 1), maxCount),
 		checkRange("wallets", w.WalletCount, 100, 100_000_000),
 		checkRange("wallet_skew", w.WalletSkew, 0, 0.999),
 		checkRange("false_share", w.FalseShare, 0, 1),
@@ -210,7 +237,15 @@ func (w *Workload) Validate() error {
 			min(w.WatcherFaults.Slow, w.WatcherFaults.Crashing, w.WatcherFaults.Restarting, w.WatcherFaults.Stalled, w.WatcherFaults.LossyIndex), 0, maxCount),
 		validateMix(w.Mix),
 		w.validateProving(),
+		w.validateClaimCount(),
 	)
+}
+
+func (w *Workload) validateClaimCount() error {
+	if w.BookClaimCount > 0 {
+		return nil
+	}
+	return checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount)
 }
 
 // validateProving refuses the requests that need a claim's id before the claim is signed.

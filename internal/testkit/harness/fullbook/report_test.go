@@ -1,0 +1,131 @@
+package fullbook
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/internal/ops/devnet"
+	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// generateParts sends the small book to a new cluster from partCount generators, and returns their results as read from files.
+func generateParts(t *testing.T, config devnet.Config, partCount int) (Target, []*Result) {
+	t.Helper()
+	book := getSmallBook(t)
+	config.Balances, config.SourceArgs = book.ListBalances(), []string{"--blocks", fmt.Sprint(book.Chain.BlockCount)}
+	cluster := devnettest.Start(t, config)
+	target := Target{Genesis: cluster.Genesis, ReplicaURLs: cluster.ListClientURLs(), GatewayURLs: cluster.GatewayURLs, SourceURLs: slices.Repeat(cluster.SourceURLs, 2)}
+	results, workload, directory := make([]*Result, partCount), loadSmallWorkload(t), t.TempDir()
+	var generators errgroup.Group
+	for index := range partCount {
+		generators.Go(func() error {
+			path := filepath.Join(directory, fmt.Sprint(index))
+			result, err := Generate(t.Context(), book, workload, target, Options{Part: Part{index, partCount}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+			if err == nil {
+				err = result.Save(path)
+			}
+			if err == nil {
+				results[index], err = LoadResult(path)
+			}
+			return err
+		})
+	}
+	require.NoError(t, generators.Wait())
+	return target, results
+}
+
+func countViolationsByCheck(t *testing.T, book *Book, target Target, results []*Result) map[string]int {
+	t.Helper()
+	report, err := BuildReport(t.Context(), book, loadSmallWorkload(t), target, results, 0)
+	require.NoError(t, err)
+	counts := map[string]int{}
+	for _, check := range report.Checks {
+		if check.ViolationCount > 0 {
+			counts[check.Name] = check.ViolationCount
+		}
+	}
+	return counts
+}
+
+func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
+	book, config := getSmallBook(t), loadSmallWorkload(t)
+	target, results := generateParts(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, KeeperCount: 1, GatewayCount: 1}, 3)
+
+	t.Run("every claim is checked and timed", func(t *testing.T) {
+		report, err := BuildReport(t.Context(), book, config, target, []*Result{results[2], results[0], results[1]}, 0)
+		require.NoError(t, err)
+		for _, check := range report.Checks {
+			require.Empty(t, check.Examples, check.Name)
+			require.GreaterOrEqual(t, check.CheckedCount, len(book.Claims), check.Name)
+		}
+		for _, name := range []string{"plan", "prove", "sign", "seal", "sweep", verdictPhase} {
+			require.Equal(t, len(book.Claims), report.findPhase(name).Latency.Count, name)
+		}
+		require.Equal(t, report.Book.FalseClaimCount, report.findPhase(refutePhase).Latency.Count)
+		require.IsNonDecreasing(t, []int64{report.StartUnixMs + config.Window.Milliseconds(), report.HalfUnixMs, report.NinetyPercentUnixMs, report.LastUnixMs})
+		var total Second
+		for _, second := range report.Timeline {
+			total.SealedCount, total.MemberCount = total.SealedCount+second.SealedCount, total.MemberCount+second.MemberCount
+			total.SettledCount, total.VerdictCount = total.SettledCount+second.SettledCount, total.VerdictCount+second.VerdictCount
+		}
+		require.Equal(t, Second{SealedCount: 301, MemberCount: report.Book.MemberCount, SettledCount: 301, VerdictCount: 301}, total)
+		require.NotEmpty(t, report.Leaders)
+	})
+
+	t.Run("a missing, repeated or foreign result is refused", func(t *testing.T) {
+		foreign := *results[2]
+		foreign.BookDigest[0]++
+		for expectedMessage, given := range map[string][]*Result{
+			"needs 3": results[:2], "has two results": {results[0], results[1], results[1]}, "another book": {results[0], results[1], &foreign},
+		} {
+			_, err := BuildReport(t.Context(), book, config, target, given, 0)
+			require.ErrorContains(t, err, expectedMessage)
+		}
+	})
+
+	t.Run("a wrong record is a violation", func(t *testing.T) {
+		findRecord := func(kind bcrv1.VerdictKind) *ClaimRecord {
+			return &results[0].Records[slices.IndexFunc(results[0].Records, func(record ClaimRecord) bool { return record.VerdictKind == kind })]
+		}
+		clean, found := findRecord(bcrv1.VerdictKind_VERDICT_KIND_CLEAN), findRecord(bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
+		for _, test := range []struct {
+			check  string
+			damage func()
+		}{
+			{"verdicts", func() { clean.VerdictKind = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN }},
+			{"verdicts", func() { clean.CoverageThroughHeight = 0 }},
+			{"verdicts", func() { found.VerdictKind = bcrv1.VerdictKind_VERDICT_KIND_CLEAN }},
+			{"verdicts", func() { found.EventPosition.TxIndex++ }},
+			{"calls", func() { clean.VerdictEnd = 0 }},
+			{"claims", func() { clean.IDPrefix++ }},
+			{"claims", func() { clean.Sequence = 0 }},
+		} {
+			savedClean, savedFound := *clean, *found
+			test.damage()
+			require.Contains(t, countViolationsByCheck(t, book, target, results), test.check)
+			*clean, *found = savedClean, savedFound
+		}
+	})
+
+	t.Run("a used registry is refused", func(t *testing.T) {
+		falseIndex := slices.IndexFunc(book.Claims, func(planned Claim) bool { return planned.IsFalse })
+		_, err := Generate(t.Context(), book, config, target, Options{Part: Part{falseIndex, len(book.Claims)}, Logger: slog.Default()})
+		require.ErrorContains(t, err, "start a new registry")
+	})
+}
+
+func TestFalseClaimsAreViolationsWithoutWatchers(t *testing.T) {
+	book := getSmallBook(t)
+	target, results := generateParts(t, devnet.Config{ReplicaCount: 1}, 1)
+	counts := countViolationsByCheck(t, book, target, results)
+	require.Equal(t, book.Summarize().FalseClaimCount, counts["claims"])
+	require.Positive(t, counts["verdicts"])
+	require.Positive(t, counts["audit"])
+}
