@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startBrowser } from "./browser.js";
+import { saveScreenshot, startBrowser, waitForTextInView } from "./browser.js";
 import { onceLiquidatedWallet, startCluster } from "./cluster.js";
 import { claimWallet, makeWallet, openExplorer, searchFor, waitForSection } from "./explorer-page.js";
 
 const [cluster, browser] = await Promise.all([startCluster("--replicas=3"), startBrowser()]);
+const unsetNotice = "You have set no requirements on this replica";
 const cleanWallet = makeWallet(1);
 claimWallet(cluster, onceLiquidatedWallet);
 claimWallet(cluster, cleanWallet, "--wait");
@@ -35,19 +36,56 @@ test("a pasted replica link is not saved, also after a reload", async (context) 
   await waitForSection(page, "Verdict", /^EVENTS_FOUND.*bond ≥ 500,.*from block 0/);
 });
 
-test("a replica link does not weaken the requirements that were set on its target", async (context) => {
+test("a replica link replaces only the requirements that are older on its target", async (context) => {
   const page = await openExplorer(context, cluster, browser);
+  await setRequirement(page, "Minimum bond", "7");
   await followReplicaLink(page, 2);
   await setRequirement(page, "Minimum bond", "5000");
+  await setRequirement(page, "First block", "1");
   await page.route(`${cluster.replicaUrls[0]}/**/GetVerdict`, (route) => route.abort());
-  for (const minBond of [undefined, "10"]) {
+  for (const [minBond, expected] of [
+    [undefined, /^UNKNOWN.*bond ≥ 5,000.*from block 1/],
+    ["10", /^CLEAN.*bond ≥ 10,.*from block 1/],
+  ]) {
     await page.goto(cluster.replicaUrls[0]);
     if (minBond) await setRequirement(page, "Minimum bond", minBond);
     await page.goto(`${cluster.replicaUrls[0]}/#/wallet/${cleanWallet}`);
     await page.getByRole("link", { name: "Replica 2:" }).click();
-    await waitForSection(page, "Verdict", /^UNKNOWN.*bond ≥ 5,000/);
-    assert.equal(await page.getByLabel("Minimum bond").inputValue(), "5000");
+    await waitForSection(page, "Verdict", expected);
+    assert.equal(await page.getByLabel("Minimum bond").inputValue(), minBond ?? "5000");
   }
+});
+
+test("the latest policy follows a replica link, although it lacks terms of the earlier one", async (context) => {
+  const page = await openExplorer(context, cluster, browser);
+  await page.getByLabel("Policy").selectOption("spark");
+  await followReplicaLink(page, 2);
+  await followReplicaLink(page, 1);
+  await page.getByLabel("Policy").selectOption("aave-v2");
+  await followReplicaLink(page, 2);
+  await searchFor(page, onceLiquidatedWallet);
+  await waitForSection(page, "Verdict", /^EVENTS_FOUND.*Policyaave-v2/);
+});
+
+test("a colleague's link to an unvisited replica says that no requirements are set there", async (context) => {
+  const page = await openExplorer(context, cluster, browser);
+  await setRequirement(page, "Minimum bond", "5000");
+  assert.ok(await page.getByText(unsetNotice).isHidden());
+  await page.goto("about:blank");
+  await page.goto(`${cluster.replicaUrls[1]}/#/wallet/${cleanWallet}?policy=never-liquidated&minBond=0&maxAgeHours=24`);
+  for (const text of [/^CLEAN$/, unsetNotice]) await waitForTextInView(page, text);
+  await saveScreenshot(page, "explorer without requirements");
+  await page.goto(`${cluster.replicaUrls[2]}/#/wallet/${cleanWallet}?minBond=10`);
+  for (const text of [unsetNotice, "Minimum bond 10 (default: 0)"]) await waitForTextInView(page, text);
+});
+
+test("requirements that were stored without a time still apply, and follow a replica link", async (context) => {
+  const page = await openExplorer(context, cluster, browser);
+  await page.evaluate(() => localStorage.setItem("bcr-requirements", "minBond=5000"));
+  await page.reload();
+  await followReplicaLink(page, 2);
+  await searchFor(page, cleanWallet);
+  await waitForSection(page, "Verdict", /^UNKNOWN.*bond ≥ 5,000/);
 });
 
 test("a requirement that is reset to its stricter default follows a replica link", async (context) => {

@@ -1,8 +1,11 @@
 // The lender's policy and minimums. They last across searches and visits, and a wallet's URL repeats them for sharing.
 // The values in a URL that came from elsewhere apply to that page only.
+//
+// A browser keeps separate storage for each replica. So each value is stored with the time of its last edit, a link to another
+// replica carries both, and the later edit of each field wins. All the times come from this browser's clock.
 import { isUint64 } from "./api.js";
-import { listTerms, policies } from "./catalog.js";
-import { createElement } from "./elements.js";
+import { policies } from "./catalog.js";
+import { createElement, formatTimestamp } from "./elements.js";
 import { buildRoute, getRoute } from "./route.js";
 
 /** @typedef {ReturnType<typeof parseRequirements>} Requirements */
@@ -15,21 +18,20 @@ const transferParameter = "own";
 /** The defaults are those of `bcr verdict`. @type {Record<string, string>} */
 const defaults = { policy: "never-liquidated", minBond: "0", maxAgeHours: "24", minWindowHours: "0", firstHeight: "0" };
 const fieldNames = Object.keys(defaults);
-/** The sign of a change that makes a verdict stricter. @type {Record<string, number>} */
-const stricterSigns = { minBond: 1, maxAgeHours: -1, minWindowHours: 1, firstHeight: -1 };
 /** The values that apply to the current page. */
 let fields = defaults;
 
 export const requirementsForm = /** @type {HTMLFormElement} */ (document.querySelector("#requirements"));
 requirementsForm.policy.append(...policies.map(({ name }) => createElement("option", {}, name)));
 export const linkNotice = /** @type {HTMLFormElement} */ (document.querySelector("#link-requirements"));
+const unsetNotice = /** @type {HTMLElement} */ (document.querySelector("#unset-requirements"));
 
 /** @param {URLSearchParams | FormData} parameters @param {Record<string, string>} fallbacks */
 function readFields(parameters, fallbacks) {
   return Object.fromEntries(fieldNames.map((name) => [name, String(parameters.get(name) ?? fallbacks[name]).trim()]));
 }
 
-/** Returns only the values that the lender has set on this replica. */
+/** Returns only the values that the lender has set, and the times of those edits. */
 function getStoredFields() {
   return new URLSearchParams(localStorage.getItem(storageKey) ?? "");
 }
@@ -38,9 +40,17 @@ function getOwnFields() {
   return readFields(getStoredFields(), defaults);
 }
 
-/** Leaves the other fields as they are, because another tab may have set them. @param {Record<string, string>} changes */
-function storeOwnFields(changes) {
-  localStorage.setItem(storageKey, String(new URLSearchParams({ ...Object.fromEntries(getStoredFields()), ...changes })));
+/** Returns the Unix time in milliseconds, or 0 if edits has none. @param {URLSearchParams} edits @param {string} name */
+function getEditTimeMs(edits, name) {
+  return Number(edits.get(`${name}Time`)) || 0;
+}
+
+/** Stores one field, because another tab may have set the others. @param {string} name @param {string} value @param {number} timeMs */
+function storeEdit(name, value, timeMs) {
+  const stored = getStoredFields();
+  stored.set(name, value);
+  stored.set(`${name}Time`, String(timeMs));
+  localStorage.setItem(storageKey, String(stored));
 }
 
 /** Returns the values of the current page that are not the lender's own, and undefined for the others. */
@@ -55,14 +65,20 @@ export function loadRequirements() {
   const ownFields = getOwnFields();
   // After Back, a URL that repeated the lender's own values may be outdated, but it is not another person's link.
   fields = history.state?.hasOwnRequirements ? ownFields : readFields(parameters, ownFields);
+  const stored = getStoredFields();
   const differences = [];
   for (const name of fieldNames) {
     const input = requirementsForm[name];
     if (input.value.trim() !== ownFields[name]) input.value = ownFields[name];
     if (fields[name] !== ownFields[name])
-      differences.push(`${input.labels[0].firstChild.data}${fields[name]} (yours: ${ownFields[name]})`);
+      differences.push(
+        `${input.labels[0].firstChild.data}${fields[name]} (${stored.size > 0 ? "yours" : "default"}: ${ownFields[name]})`,
+      );
   }
   requirementsForm.hidden = page === "claim" || page === "series" || policies.length === 0;
+  unsetNotice.hidden = fieldNames.some((name) => name !== "policy" && stored.has(name));
+  const editTimeMs = Math.max(...fieldNames.map((name) => getEditTimeMs(stored, name)));
+  requirementsForm.editTime.value = editTimeMs > 0 ? `of ${formatTimestamp(Math.floor(editTimeMs / 1000))}` : "";
   linkNotice.hidden = differences.length === 0;
   linkNotice.differences.value = differences.join(", ");
   const url = location.hash ? `#${buildRoute(page === "wallet" ? fields : getLinkFields())}` : undefined;
@@ -71,7 +87,9 @@ export function loadRequirements() {
 
 /** Makes changes, or else all the link's values, the lender's own, and applies the lender's to the current page. */
 export function saveRequirements(changes = fields) {
-  storeOwnFields(changes);
+  // An edit follows the one that it replaces, also after the clock was set back.
+  for (const [name, value] of Object.entries(changes))
+    storeEdit(name, value, Math.max(Date.now(), getEditTimeMs(getStoredFields(), name) + 1));
   history.replaceState({ ...history.state, hasOwnRequirements: true }, "");
   loadRequirements();
 }
@@ -95,34 +113,18 @@ export function receiveRequirements(isFromReplica) {
   const { parameters } = getRoute();
   const transferred = parameters.get(transferParameter);
   if (transferred === null) return;
-  const setFields = new URLSearchParams(transferred);
-  const received = readFields(setFields, defaults);
-  if (isFromReplica) for (const name of fieldNames) received[name] = mergeField(name, received[name], setFields.has(name));
+  const edits = new URLSearchParams(transferred);
+  if (isFromReplica) storeLaterEdits(edits);
+  const received = isFromReplica ? getOwnFields() : readFields(edits, defaults);
   history.replaceState(null, "", `#${buildRoute({ ...readFields(parameters, received), [transferParameter]: undefined })}`);
 }
 
-/**
- * Stores a value that the lender set on another replica, unless that could weaken one that was set here. Returns the value for
- * the current page.
- * @param {string} name
- * @param {string} received
- * @param {boolean} isSet false if received is the default of a field that the lender has not set there
- */
-function mergeField(name, received, isSet) {
-  const stored = getStoredFields().get(name);
-  if (stored !== null && isAtLeastAsStrict(name, stored, received)) return stored;
-  if (isSet && (stored === null || isAtLeastAsStrict(name, received, stored))) storeOwnFields({ [name]: received });
-  return received;
-}
-
-/** A policy is as strict as another if it has all of its terms. @param {string} name @param {string} value @param {string} other */
-function isAtLeastAsStrict(name, value, other) {
-  if (name !== "policy") return (Number(value) - Number(other)) * stricterSigns[name] >= 0;
-  const [terms, otherTerms] = [value, other].map((policyName) => {
-    const policy = policies.find((candidate) => candidate.name === policyName);
-    return policy && listTerms(policy.filter);
-  });
-  return terms && otherTerms?.every((term) => terms.includes(term));
+/** @param {URLSearchParams} edits */
+function storeLaterEdits(edits) {
+  for (const name of fieldNames) {
+    const [value, timeMs] = [edits.get(name), getEditTimeMs(edits, name)];
+    if (value !== null && timeMs >= getEditTimeMs(getStoredFields(), name)) storeEdit(name, value, timeMs);
+  }
 }
 
 export function parseRequirements() {
