@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -23,13 +22,14 @@ const (
 	DateV020 = "2027-01-07"
 	DateV030 = "2027-01-08"
 	DateV040 = "2027-01-09"
+	DateV050 = "2027-01-10"
 	// NewestDate is that of the last one.
-	NewestDate = DateV040
+	NewestDate = DateV050
 )
 
 // ListReleases returns the releases, oldest first. v0.1.0 had the policies of v0.2.0.
 func ListReleases() []Release {
-	return []Release{{"v0.2.0", DateV020}, {"v0.3.0", DateV030}, {"v0.4.0", DateV040}}
+	return []Release{{"v0.2.0", DateV020}, {"v0.3.0", DateV030}, {"v0.4.0", DateV040}, {"v0.5.0", DateV050}}
 }
 
 // Catalog resolves the names of built-in policies. NAME@DATE always means the same filter on Chain, and each version
@@ -41,9 +41,9 @@ type Catalog struct {
 	Date string
 }
 
-// GetRegistryCatalog returns the catalog of the registry that answered with state. A replica of v0.3.0 states no date.
+// GetRegistryCatalog returns the catalog of the registry that answered with state.
 func GetRegistryCatalog(state *bcrv1.GetRegistryResponse) Catalog {
-	return Catalog{Chain: Chain(state.GetSource().GetChainId()), Date: cmp.Or(state.GetPolicyDate(), DateV030)}
+	return Catalog{Chain: Chain(state.GetSource().GetChainId()), Date: state.GetPolicyDate()}
 }
 
 // ListBuiltins returns one policy for each protocol of the chain, and then NeverLiquidated, Borrows and Repayments.

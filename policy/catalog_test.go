@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strings"
@@ -67,6 +68,30 @@ func TestLaterCrvUSDMarketsMatchOnlyTheNewVersion(t *testing.T) {
 	}
 }
 
+func TestRetiredMarketsMatchOnlyTheNewVersion(t *testing.T) {
+	wallet := common.Address{7}
+	word, other := common.BytesToHash(wallet[:]), common.Hash{31: 9}
+	compoundTopics := []common.Hash{common.HexToHash("0x0938b1e79e1fd5816573487e5bd6a1e1329ec26f94f401a7b49d4b71d479657a")}
+	aaveTopics := []common.Hash{common.HexToHash("0x56864757fd5b1fc9f38f5f3a981cd8ae512ce41b902cf73fc506ee369c6bc237"), other, other, word}
+	curveTopics := []common.Hash{common.HexToHash("0x642dd4d37ddd32036b9797cec464c0045dd2118c549066ae6b0f88e32240c2d0"), other, word}
+	for contract, topics := range map[string][]common.Hash{
+		"0x2F60C3EB259D63dcCa81fDE7Eaa216D9983D7C60": aaveTopics,
+		"0x3FDA67f7583380E67ef93072294a7fAc882FD7E7": compoundTopics,
+		"0x73b20D8111db999700Cc12a08B15fD013EbA7e0D": curveTopics,
+		"0x00BF1E78eC8668680AD2C5e2ab7EAA28c0B713fD": curveTopics,
+		"0x60C7dA1d9Bb55219897af4a19271BF80655ab2BF": curveTopics,
+		"0xCdEdbd0AD036C046eDB19576ee65ea96b26075b1": curveTopics,
+	} {
+		event := ledger.Event{Contract: common.HexToAddress(contract), Topics: topics}
+		if len(topics) == 1 {
+			event.SetData(append(word[:], bytes.Repeat(other[:], 11)...))
+		}
+		require.True(t, getBuiltin(t, "never-liquidated").Filter.Matches(&event, &wallet), contract)
+		require.False(t, getBuiltin(t, "never-liquidated").Filter.Matches(&event, &common.Address{19: 9}), "the liquidator of %s", contract)
+		require.False(t, getBuiltin(t, "never-liquidated@2027-01-09").Filter.Matches(&event, &wallet), contract)
+	}
+}
+
 func TestCatalogDateAppliesOnlyToBareNames(t *testing.T) {
 	catalog := policy.Catalog{Chain: policy.Mainnet, Date: "2027-01-07"}
 	for reference, termCount := range map[string]int{"never-liquidated": 53, "never-liquidated@2027-01-08": 75, "crvusd": 6} {
@@ -82,7 +107,7 @@ func TestCatalogDateAppliesOnlyToBareNames(t *testing.T) {
 func TestUnknownVersionIsRefused(t *testing.T) {
 	for _, reference := range []string{"crvusd@2027-01-07", "crvusd@2099-01-01", "crvusd@"} {
 		_, err := policy.GetBuiltin(reference)
-		require.ErrorContains(t, err, "(crvusd@2027-01-08, crvusd@2027-01-09)")
+		require.ErrorContains(t, err, "(crvusd@2027-01-08, crvusd@2027-01-09, crvusd@2027-01-10)")
 	}
 	_, err := policy.Catalog{Date: "2099-01-01"}.GetBuiltin("crvusd")
 	require.Equal(t, apierror.FailedPrecondition, apierror.ReasonOf(err), "an older filter would miss the added markets")

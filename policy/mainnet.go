@@ -18,10 +18,14 @@ var mainnetProtocols = []Protocol{
 	{
 		Name:                "aave-v1",
 		Title:               "Aave v1",
-		Markets:             "the main pool",
-		Date:                "2027-01-08",
+		Markets:             "the main and Uniswap pools",
+		Date:                "2027-01-10",
+		earlierListings:     []listing{{"2027-01-08", "the main pool", 1}},
 		MinDeploymentHeight: 7_000_000,
-		Contracts:           defineContracts("0x398eC7346DcD622eDc5ae82352F02bE94C62d119"),
+		Contracts: defineContracts(
+			"0x398eC7346DcD622eDc5ae82352F02bE94C62d119", // main
+			"0x2F60C3EB259D63dcCa81fDE7Eaa216D9983D7C60", // Uniswap
+		),
 		Events: []EventLayout{
 			defineEvent(Liquidation, "user", "LiquidationCall(address indexed collateral, address indexed reserve, address indexed user,"+
 				" uint256, uint256, uint256, address liquidator, bool, uint256)"),
@@ -112,6 +116,18 @@ var mainnetProtocols = []Protocol{
 			aaveLiquidation,
 			aaveV3Borrow,
 			aaveV3Repay,
+		},
+	},
+	{
+		Name:                "compound-v1",
+		Title:               "Compound v1",
+		Markets:             "all markets",
+		Date:                "2027-01-10",
+		MinDeploymentHeight: 6_400_278,
+		Contracts:           defineContracts("0x3FDA67f7583380E67ef93072294a7fAc882FD7E7"),
+		Events: []EventLayout{
+			defineEvent(Liquidation, "targetAccount", "BorrowLiquidated(address targetAccount, address assetBorrow, uint256, uint256, uint256, uint256,"+
+				" address liquidator, address assetCollateral, uint256, uint256, uint256, uint256)"),
 		},
 	},
 	{
@@ -236,9 +252,9 @@ var mainnetProtocols = []Protocol{
 	{
 		Name:                "crvusd",
 		Title:               "crvUSD",
-		Markets:             "the first nine controllers",
-		Date:                "2027-01-09",
-		earlierListings:     []listing{{"2027-01-08", "the first six controllers", 6}},
+		Markets:             "the first nine controllers, and those of four earlier deployments",
+		Date:                "2027-01-10",
+		earlierListings:     []listing{{"2027-01-08", "the first six controllers", 6}, {"2027-01-09", "the first nine controllers", 9}},
 		MinDeploymentHeight: 17_000_000,
 		Exclusions:          []string{"Soft liquidations of crvUSD, and the later controllers of its factory"},
 		Contracts: defineContracts(
@@ -251,6 +267,10 @@ var mainnetProtocols = []Protocol{
 			"0x652aEa6B22310C89DCc506710CaD24d2Dba56B11", // weETH
 			"0xf8C786b1064889fFd3c8A08B48D5e0c159F4cBe3", // cbBTC
 			"0x8aca5A776a878Ea1F8967e70a23b8563008f58Ef", // LBTC
+			"0x73b20D8111db999700Cc12a08B15fD013EbA7e0D", // deployment 1 of May 2023
+			"0x00BF1E78eC8668680AD2C5e2ab7EAA28c0B713fD", // deployment 2
+			"0x60C7dA1d9Bb55219897af4a19271BF80655ab2BF", // deployment 3
+			"0xCdEdbd0AD036C046eDB19576ee65ea96b26075b1", // deployment 4
 		),
 		Events: []EventLayout{defineEvent(Liquidation, "user", "Liquidate(address indexed liquidator, address indexed user, uint256, uint256, uint256)")},
 	},

@@ -42,12 +42,13 @@ func TestBuiltinsSelectTheBorrowerOfEachLiquidation(t *testing.T) {
 		"compound-v2":          {20, "0x298637f684da70674f26509b10f07ec2fbc77a335ab1e7d6215a4b2484d8bb52", claim.Data1},
 		"compound-v3":          {16, "0x1547a878dc89ad3c367b6338b4be6a65a5dd74fb77ae044da1e8747ef1f4f62f", claim.Topic2},
 		"morpho-blue":          {1, "0xa4946ede45d0c6f06a0f5ce92c9ad3b4751452d2fe0e25010783bcab57a67e41", claim.Topic3},
-		"aave-v1":              {1, "0x56864757fd5b1fc9f38f5f3a981cd8ae512ce41b902cf73fc506ee369c6bc237", claim.Topic3},
+		"compound-v1":          {1, "0x0938b1e79e1fd5816573487e5bd6a1e1329ec26f94f401a7b49d4b71d479657a", claim.Data0},
+		"aave-v1":              {2, "0x56864757fd5b1fc9f38f5f3a981cd8ae512ce41b902cf73fc506ee369c6bc237", claim.Topic3},
 		"morpho-midnight":      {1, "0xb137b989b9fd54b984273db8f16364f52f383aaca56076a320c1896e9fc2dad9", claim.Topic3},
 		"morpho-optimizers-v2": {2, "0xc2c75a73164c2efcbb9f74bfa511cd0866489d90687831a7217b3dbeeb697088", claim.Topic1},
 		"morpho-optimizer-v3":  {1, "0xc2c75a73164c2efcbb9f74bfa511cd0866489d90687831a7217b3dbeeb697088", claim.Topic2},
 		"liquity-v1":           {1, "0xea67486ed7ebe3eea8ab3390efd4a3c8aae48be5bea27df104a8af786c408434", claim.Topic1},
-		"crvusd":               {9, "0x642dd4d37ddd32036b9797cec464c0045dd2118c549066ae6b0f88e32240c2d0", claim.Topic2},
+		"crvusd":               {13, "0x642dd4d37ddd32036b9797cec464c0045dd2118c549066ae6b0f88e32240c2d0", claim.Topic2},
 	} {
 		filter := getBuiltin(t, name).Filter
 		require.Len(t, filter.Terms(), expected.termCount, name)
@@ -85,8 +86,10 @@ func TestProtocolsMatchTheReferenceTable(t *testing.T) {
 	}
 	additions, err := os.ReadFile("../../shared/testdata/lending-events-additions.md")
 	require.NoError(t, err)
+	retired, err := os.ReadFile("../../shared/testdata/lending-events-retired.md")
+	require.NoError(t, err)
 	var expected, listed []common.Address
-	for _, row := range regexp.MustCompile(`(?m)^\| (Aave|Spark|Compound|Morpho|Liquity|crvUSD).*`).FindAllStringSubmatch(string(content)+string(additions), -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| (Aave|Spark|Compound|Morpho|Liquity|crvUSD).*`).FindAllStringSubmatch(string(content)+string(additions)+string(retired), -1) {
 		for _, address := range regexp.MustCompile(`0x\w{40}\b`).FindAllString(row[0], -1) {
 			if contract := common.HexToAddress(address); !strings.Contains(row[0], "factory") {
 				expected = append(expected, contract)

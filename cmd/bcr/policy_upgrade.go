@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/successor"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -150,10 +151,11 @@ func (f *policyUpgradeFlags) planUpgrade(command *cobra.Command, registry *clien
 	upgrade.current, currentErr = catalog.LoadForSource(nameOrPath)
 	upgrade.next, nextErr = policy.Catalog{Chain: catalog.Chain}.LoadForSource(nameOrPath)
 	upgrade.series, err = active.PlanUpgrade(catalog)
-	if err := cmp.Or(currentErr, nextErr, err); err != nil {
+	changes, source := successor.ListChanges(catalog), ledger.Source{ChainID: uint64(catalog.Chain), FirstHeight: state.GetSource().GetFirstHeight()}
+	if err := cmp.Or(currentErr, nextErr, err, successor.CheckSourceHistory(changes, source, f.firstHeight)); err != nil {
 		return upgrade, err
 	}
-	return f.planHistory(command, registry, state, listed, upgrade, successor.ListChanges(catalog))
+	return f.planHistory(command, registry, state, listed, upgrade, changes)
 }
 
 // planHistory adds the series that keep every lender's verdicts through changes, and checks that the registry accepts them all.

@@ -32,6 +32,8 @@ import (
 const (
 	previousVersion = policy.NeverLiquidated + "@" + policy.DateV030
 	newestVersion   = policy.NeverLiquidated + "@" + policy.NewestDate
+	// explorerDatePattern precedes the date of never-liquidated in the explorer's catalog.
+	explorerDatePattern = `"name":"never-liquidated","description":"[^"]*","date":"`
 )
 
 // upgradeCluster is a cluster with a growing chain, whose series starts at its first checkpoint.
@@ -133,7 +135,7 @@ func (c upgradeCluster) checkBuiltinUpgrade() {
 		require.Contains(c, c.runCommand("verdict --wallet %s --certificate %s/previous.json", c.wallet, directory), previousVersion)
 		require.Contains(c, c.runCommand("policy show never-liquidated"), "75 terms")
 		require.Contains(c, c.fetchPage("/metrics"), "bcr_policy_upgrade_outstanding 1")
-		require.NotContains(c, c.fetchPage("/explorer/catalog.json"), policy.NewestDate)
+		require.Regexp(c, explorerDatePattern+policy.DateV030, c.fetchPage("/explorer/catalog.json"))
 		require.Contains(c, c.runCommand("certificate verify %s/previous.json", directory), previousVersion)
 		previousRequirements := c.runCommand("certificate requirements")
 
@@ -144,7 +146,7 @@ func (c upgradeCluster) checkBuiltinUpgrade() {
 
 		require.Contains(c, c.runCommand("verdict --wallet %s --certificate %s/newest.json", c.wallet, directory), newestVersion)
 		require.Contains(c, c.fetchPage("/metrics"), "bcr_policy_upgrade_outstanding 0")
-		require.Contains(c, c.fetchPage("/explorer/catalog.json"), policy.NewestDate)
+		require.Regexp(c, explorerDatePattern+policy.NewestDate, c.fetchPage("/explorer/catalog.json"))
 		require.NotEqual(c, previousRequirements, c.runCommand("certificate requirements"))
 	}, &bcrv1.Policy{Builtin: policy.NeverLiquidated}, &bcrv1.Policy{Builtin: previousVersion})
 	require.Equal(c, []string{previousVersion, newestVersion}, versions)
@@ -198,7 +200,7 @@ func TestFollowerReportsOnlyTheWalletThatTheUpgradeListed(t *testing.T) {
 	}, 10)
 	terms := newest.Filter.Terms()
 	event := ledgertest.NewEvent(terms[slices.IndexFunc(terms, func(term claim.Term) bool { return !slices.Contains(previous.Filter.Terms(), term) })], registrytest.DeriveWallet(0))
-	_, err := f.AddEvents(t.Context(), simulated.ExtraEvent{Contract: event.Contract, Topics: event.Topics})
+	_, err := f.AddEvents(t.Context(), simulated.ExtraEvent{Contract: event.Contract, Topics: event.Topics, Data: event.DataPrefix})
 	require.NoError(t, err)
 	cluster := wrapCluster(t, f.Cluster)
 	f.waitForVerdict(0, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)

@@ -37,7 +37,7 @@ func TestRegistryKeepsThePolicyDateOfItsRelease(t *testing.T) {
 		hasSeries    bool
 		expected     string
 	}{
-		"new": {nil, false, policy.NewestDate},
+		"new, without a series in its genesis":     {nil, false, policy.DateV040},
 		"v0.2.0, or v0.3.0 without its own claims": {[]string{policy.DateV020}, false, policy.DateV030},
 		"v0.3.0":                {[]string{policy.DateV030}, false, policy.DateV030},
 		"v0.2.0, then v0.3.0":   {[]string{policy.DateV020, policy.DateV030}, false, policy.DateV030},
@@ -59,6 +59,18 @@ func TestRegistryKeepsThePolicyDateOfItsRelease(t *testing.T) {
 		}
 		state.Restart(func() {})
 		require.Equal(t, test.expected, getPolicyDate(t, state), "%s, after claims under every version", name)
+	}
+}
+
+func TestNewRegistryHasThePolicyDateOfItsGenesisSeries(t *testing.T) {
+	for _, date := range []string{policy.DateV030, policy.DateV040, policy.NewestDate} {
+		state := newRegistryWithRules(t, statemachine.RulesVersion, func(config *registry.Config) {
+			config.Genesis.Series = []claim.SeriesDefinition{{Name: "all", Filter: getVersionFilter(t, date), Bond: registrytest.Bond, WindowMs: registrytest.WindowMs}}
+		})
+		require.Equal(t, date, getPolicyDate(t, state))
+		sealVersion(t, state, policy.NewestDate)
+		state.Restart(func() {})
+		require.Equal(t, date, getPolicyDate(t, state))
 	}
 }
 

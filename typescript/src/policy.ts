@@ -49,9 +49,9 @@ export function getBuiltinPolicy(reference: string, chainId: bigint, policyDate?
   throw new RegistryError(Reason.INVALID_ARGUMENT, `"${reference}" is not a built-in policy of chain ${chainId} (${choices})`);
 }
 
-/** Returns the date that selects a registry's versions. A replica of v0.3.0 states none. */
+/** Returns the date that selects a registry's versions. */
 export function getPolicyDate({ policyDate }: GetRegistryResponse): string {
-  return policyDate || "2027-01-08";
+  return policyDate || catalog.newestDate;
 }
 
 /** Returns policy with the local clock, unless it has a nowTimestamp. */

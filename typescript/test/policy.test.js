@@ -26,8 +26,8 @@ test("an unknown policy name is an error that lists the names", () => {
 test("a bare name has the version of the policy date, and NAME@DATE has its own", () => {
   const countTerms = (reference, policyDate) => getBuiltinPolicy(reference, 1n, policyDate).termCount;
   assert.deepEqual(
-    ["2027-01-07", "2027-01-08", undefined].map((date) => countTerms("never-liquidated", date)),
-    [53, 75, 78],
+    ["2027-01-07", "2027-01-08", "2027-01-09", undefined].map((date) => countTerms("never-liquidated", date)),
+    [53, 75, 78, 84],
   );
   assert.equal(countTerms("never-liquidated@2027-01-08", "2099-01-01"), 75);
   assert.throws(() => countTerms("never-liquidated", "2099-01-01"), /upgrade it/);

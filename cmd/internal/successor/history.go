@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
+	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -28,6 +30,18 @@ func ListChanges(catalog policy.Catalog) (changes []Change) {
 		changes = append(changes, Change{Name: newest.Name + "@" + newest.Date, Current: outdated.Filter, Next: newest.Filter})
 	}
 	return changes
+}
+
+// CheckSourceHistory returns an error if one of changes adds a contract that is older than the first block of source. No wallet
+// would then be CLEAN, unless its lender requires no block below firstHeight.
+func CheckSourceHistory(changes []Change, source ledger.Source, firstHeight uint64) error {
+	for _, change := range changes {
+		if chainpolicy.ResolveFirstHeight(source, change.Next, firstHeight) < chainpolicy.ResolveFirstHeight(source, change.Current, firstHeight) {
+			return fmt.Errorf("%s adds a contract that is older than the source's first block, so no wallet would be CLEAN: "+
+				"have every lender set --first-height %d, and then pass it to this command too", change.Name, source.FirstHeight)
+		}
+	}
+	return nil
 }
 
 // Requirement is the highest min_bond and min_window of the lenders whose verdicts must continue.

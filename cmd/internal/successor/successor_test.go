@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -33,11 +34,23 @@ func describeUpgrade(t *testing.T, active Definitions) (planned Definitions, des
 func TestUpgradeExtendsEachAffectedSeriesAndSharesEqualHistory(t *testing.T) {
 	_, actual := describeUpgrade(t, Definitions{
 		defineSeries(t, "all", "never-liquidated", 5), defineSeries(t, "unaffected", "spark", 5),
-		defineSeries(t, "curve", "crvusd", 5), defineSeries(t, "bonded", "crvusd", 9),
+		defineSeries(t, "curve", "crvusd", 5), defineSeries(t, "pair", "spark, crvusd", 5), defineSeries(t, "bonded", "crvusd", 9),
 	})
 	require.Equal(t, []string{
-		"all.v2.history 3 5 true", "all.v2 78 5 false", "all.v2.history 3 5 true", "curve.v2 9 5 false", "bonded.v2.history 3 9 true", "bonded.v2 9 9 false",
+		"all.v2.history 9 5 true", "all.v2 84 5 false", "curve.v2.history 7 5 true", "curve.v2 13 5 false",
+		"curve.v2.history 7 5 true", "pair.v2 14 5 false", "bonded.v2.history 7 9 true", "bonded.v2 13 9 false",
 	}, actual)
+}
+
+func TestUpgradeIsRefusedIfAnAddedContractPrecedesTheSource(t *testing.T) {
+	changes := ListChanges(policy.Catalog{Chain: policy.Mainnet, Date: policy.DateV040})
+	check := func(sourceHeight, lenderHeight uint64) error {
+		return CheckSourceHistory(changes, ledger.Source{ChainID: ledger.MainnetChainID, FirstHeight: sourceHeight}, lenderHeight)
+	}
+	require.ErrorContains(t, check(7_000_000, 0), "never-liquidated@2027-01-10 adds a contract that is older than the source's first block")
+	require.NoError(t, check(7_000_000, 7_000_000))
+	require.NoError(t, check(6_000_000, 0))
+	require.NoError(t, check(15_537_394, 0), "its lenders already need first_height")
 }
 
 func TestInterruptedUpgradeAddsNoFurtherSeries(t *testing.T) {

@@ -61,7 +61,7 @@ func TestSeriesThatStartsAboveTheNextBlockCoversNoPolicy(t *testing.T) {
 }
 
 func TestChainLinkNamesASourceThatStartsTooLateForTheDefaultPolicy(t *testing.T) {
-	for firstHeight, isTooLate := range map[uint64]bool{7_000_000: false, 19_000_000: true} {
+	for firstHeight, isTooLate := range map[uint64]bool{6_000_000: false, 19_000_000: true} {
 		state := registrytest.New(t, func(config *registry.Config) { config.Genesis.Source.FirstHeight = firstHeight })
 		observed := &observation{time: time.Now(), headTimestamp: uint64(time.Now().Unix()), registry: state.View().GetRegistry()}
 		require.NoError(t, observed.readDefaultPolicy(state.View()))
