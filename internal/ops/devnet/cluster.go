@@ -38,6 +38,8 @@ type Config struct {
 	// HasHosts gives each initial replica a Host. Otherwise one source holds every attestor key, and watchers and keepers
 	// read its index. An existing cluster keeps its shape.
 	HasHosts bool
+	// UsesTLS makes the replicas, gateways and source serve HTTPS. It excludes HasHosts.
+	UsesTLS bool
 	// DesignatedCount is how many watcher keys, from the first, are designated, whether or not they run.
 	DesignatedCount int
 	SweepThreshold  int
@@ -114,6 +116,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.HasHosts && config.SourceDirectory+config.SourceURL != "" {
 		return nil, errors.New("a cluster with hosts creates its own sources, so SourceDirectory and SourceURL must be empty")
 	}
+	if config.HasHosts && config.UsesTLS {
+		return nil, errors.New("HasHosts and UsesTLS cannot both be set")
+	}
 	config.SourceDirectory = cmp.Or(config.SourceDirectory, provision.Layout(config.Directory).SourceDirectory())
 	cluster := &Cluster{Layout: provision.Layout(config.Directory), config: config}
 	if err := cluster.startProcesses(ctx); err != nil {
@@ -167,7 +172,7 @@ func (c *Cluster) createGenesis() (err error) {
 	}
 	var members []genesis.Replica
 	for i := range cmp.Or(c.config.ReplicaCount, provision.DefaultReplicaCount) {
-		member, err := c.ports.describeReplica(uint64(i + 1))
+		member, err := c.describeReplica(uint64(i + 1))
 		if err != nil {
 			return err
 		}
@@ -284,7 +289,7 @@ func (c *Cluster) ListClientURLs() []string {
 func (c *Cluster) AddReplica() (*Replica, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	member, err := c.ports.describeReplica(c.lastReplicaID + 1)
+	member, err := c.describeReplica(c.lastReplicaID + 1)
 	if err != nil {
 		return nil, err
 	}

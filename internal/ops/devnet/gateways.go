@@ -26,7 +26,7 @@ func (c *Cluster) startGateways(ctx context.Context) error {
 		return fmt.Errorf("the gateway count is %d, expected 0 to %d", count, MaxGatewayCount)
 	}
 	for id := uint64(1); id <= uint64(c.config.GatewayCount); id++ {
-		url, directory := "http://"+formatAddress(c.ports.basePort+gatewayPortOffset+int(id)), c.Layout.GatewayDirectory(id)
+		url, directory := c.formatURL(gatewayPortOffset+int(id)), c.Layout.GatewayDirectory(id)
 		if err := provision.AddGateway(c.Layout, id, url); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}

@@ -23,8 +23,7 @@ type Host struct {
 
 // describeHosts sets Hosts, without their processes, and the source URLs.
 func (c *Cluster) describeHosts() {
-	formatURL := func(portOffset int) string { return "http://" + formatAddress(c.ports.basePort+portOffset) }
-	c.SourceURL = cmp.Or(c.config.SourceURL, formatURL(0))
+	c.SourceURL = cmp.Or(c.config.SourceURL, c.formatURL(0))
 	c.SourceURLs = []string{c.SourceURL}
 	if !c.Layout.HasHosts() {
 		return
@@ -32,7 +31,7 @@ func (c *Cluster) describeHosts() {
 	for id := 1; id <= len(c.Genesis.Replicas); id++ {
 		host := &Host{
 			HostPaths: c.Layout.GetHostPaths(id), ID: id, cluster: c,
-			AttestorURL: formatURL(attestorPortOffset + id), SourceURL: formatURL(sourcePortOffset + id), IndexURL: formatURL(indexPortOffset + id),
+			AttestorURL: c.formatURL(attestorPortOffset + id), SourceURL: c.formatURL(sourcePortOffset + id), IndexURL: c.formatURL(indexPortOffset + id),
 		}
 		if id == 1 {
 			host.SourceURL, host.SourceDirectory = c.SourceURL, c.config.SourceDirectory

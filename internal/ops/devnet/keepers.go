@@ -90,7 +90,7 @@ func (c *Cluster) WaitForSeries(ctx context.Context) error {
 	if len(c.Keepers) == 0 {
 		return nil
 	}
-	checkpoint, err := waitForSourceCheckpoint(ctx, c.SourceURL, ctx.Err)
+	checkpoint, err := c.waitForSourceCheckpoint(ctx, c.SourceURL, ctx.Err)
 	if err != nil {
 		return err
 	}

@@ -117,14 +117,22 @@ func reserveGenesisPorts(document *genesis.Genesis) (*portBlock, error) {
 	return reservePorts(peerPort - peerPortOffset - int(first.ID))
 }
 
-func (b *portBlock) describeReplica(id uint64) (genesis.Replica, error) {
+// formatURL returns the URL of the daemon at portOffset.
+func (c *Cluster) formatURL(portOffset int) string {
+	if c.config.UsesTLS {
+		return "https://" + formatAddress(c.ports.basePort+portOffset)
+	}
+	return "http://" + formatAddress(c.ports.basePort+portOffset)
+}
+
+func (c *Cluster) describeReplica(id uint64) (genesis.Replica, error) {
 	if id > maxReplicaID {
 		return genesis.Replica{}, fmt.Errorf("replica id %d exceeds the local limit of %d", id, maxReplicaID)
 	}
 	return genesis.Replica{
 		ID:          id,
-		PeerAddress: formatAddress(b.basePort + peerPortOffset + int(id)),
-		ClientURL:   "http://" + formatAddress(b.basePort+int(id)),
+		PeerAddress: formatAddress(c.ports.basePort + peerPortOffset + int(id)),
+		ClientURL:   c.formatURL(int(id)),
 	}, nil
 }
 

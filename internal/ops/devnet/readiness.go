@@ -48,7 +48,7 @@ func (c *Cluster) waitForSources(ctx context.Context, urls ...string) error {
 // WaitForSourceIndexes waits until every source has a checkpoint, which it publishes only once its index covers it.
 func (c *Cluster) WaitForSourceIndexes(ctx context.Context) error {
 	for _, url := range c.SourceURLs {
-		if _, err := waitForSourceCheckpoint(ctx, url, c.CheckServersRunning); err != nil {
+		if _, err := c.waitForSourceCheckpoint(ctx, url, c.CheckServersRunning); err != nil {
 			return fmt.Errorf("wait for the index of the source at %s: %w", url, err)
 		}
 	}

@@ -29,8 +29,8 @@ func (c *Cluster) describeSource(replicaCount int) (source.Descriptor, error) {
 	return descriptor, err
 }
 
-func waitForSourceCheckpoint(ctx context.Context, url string, checkPrecondition func() error) (checkpoint *bcrv1.Checkpoint, err error) {
-	sources, err := client.NewSources([]string{url}, "")
+func (c *Cluster) waitForSourceCheckpoint(ctx context.Context, url string, checkPrecondition func() error) (checkpoint *bcrv1.Checkpoint, err error) {
+	sources, err := client.NewSources([]string{url}, c.Genesis.CACertificate)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +86,12 @@ func (c *Cluster) startSource(name string, number int) (*Process, error) {
 	if c.config.Preset != "" {
 		args = append(args, "--preset", c.config.Preset)
 	}
+	if pathPrefix := filepath.Join(c.config.Directory, name+"-tls"); c.config.UsesTLS {
+		if err := provision.IssueServerCertificate(c.Layout, pathPrefix); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+		args = append(args, "--tls-certificate", pathPrefix+".crt", "--tls-key", pathPrefix+".key")
+	}
 	return c.startChainServer(name, slices.Concat(args, formatListenArgs(host.SourceURLs[0]), c.config.SourceArgs))
 }
 
@@ -104,7 +110,8 @@ func (c *Cluster) startChainServer(name string, args []string) (*Process, error)
 }
 
 func formatListenArgs(url string) []string {
-	return []string{"--listen", strings.TrimPrefix(url, "http://")}
+	_, address, _ := strings.Cut(url, "://")
+	return []string{"--listen", address}
 }
 
 // AddEvents restarts the running sources and attestors of a simulated chain with events in its next block, and returns
