@@ -25,7 +25,7 @@ func newBookCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "book",
 		Short: "Run the main job for a whole book of borrowers, on one machine or many",
-		Long: "On one machine, use `book run`. On several: `book plan` once, `book fund` for each replica before its first start,\n" +
+		Long: "On one machine, use `book run`. On several: `book plan` once, `book fund` for each replica and gateway before its first start,\n" +
 			"`book generate` on each generator, and then `book report` with all of their results.",
 	}
 	command.AddCommand(newBookRunCommand(), newBookPlanCommand(), newBookFundCommand(), newBookGenerateCommand(), newBookReportCommand())
@@ -158,7 +158,7 @@ func newBookFundCommand() *cobra.Command {
 	var flags bookFlags
 	command := &cobra.Command{
 		Use:   "fund GENESIS.json... --book FILE",
-		Short: "Add the book's accounts to the genesis files of replicas that have never started",
+		Short: "Add the book's accounts to the genesis files of replicas and gateways that have never started",
 		Long:  "Fund adds the book's accounts to genesis files. Anyone can derive their keys, so use it only for a test registry.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {

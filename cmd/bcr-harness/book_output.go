@@ -31,6 +31,9 @@ func printFullBook(output io.Writer, report *fullbook.Report) {
 				phase.Name, summary.Count, summary.P50, summary.P99, summary.Max, finish.Half/1000, finish.NinetyPercent/1000, finish.Last/1000)
 		}
 	}
+	for _, phase := range report.GatewayPhases {
+		fmt.Fprintf(output, "at gateways: %s\t%d\t%.2f\t%.1f\t%.1f\t\t\t\n", phase.Name, phase.Latency.Count, phase.Latency.P50, phase.Latency.P99, phase.Latency.Max)
+	}
 	fmt.Fprintln(output, "\nbacklog at the last seal\tcount\tdrained in s")
 	for _, backlog := range report.Backlogs {
 		fmt.Fprintf(output, "%s\t%d\t%.1f\n", backlog.Name, backlog.Count, backlog.DrainMs/1000)

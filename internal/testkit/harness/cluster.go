@@ -39,7 +39,7 @@ type cluster struct {
 	cores    affinity.Assignment
 	// agedCursor follows the decisions of the retained claims, if the workload has any.
 	agedCursor *bcrv1.Cursor
-	// book, unless it is nil, supplies the chain's length and the accounts that genesis funds.
+	// book, unless it is nil, supplies the chain's length and the accounts that genesis funds. Its cluster uses TLS.
 	book *fullbook.Book
 	// lacksSweepQuorum is set if fewer watchers run than the sweep threshold.
 	lacksSweepQuorum bool
@@ -140,6 +140,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 		return err
 	}
 	if target.book != nil {
+		clusterConfig.UsesTLS = true
 		clusterConfig.Balances, clusterConfig.SourceArgs = target.book.ListBalances(), []string{"--blocks", fmt.Sprint(target.book.Chain.BlockCount)}
 		// A source that serves builds its tables for proofs in the background, which would fall into the timed part.
 		build := exec.CommandContext(ctx, h.options.Binary, append([]string{"source", "build", "--data-dir", target.sourceDirectory, "--preset", config.Chain}, clusterConfig.SourceArgs...)...)

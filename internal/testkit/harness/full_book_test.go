@@ -14,7 +14,7 @@ func TestSmallBookSettlesCorrectlyThroughALeaderCrash(t *testing.T) {
 	config := loadShortWorkload(t, "full-book.json", 5*time.Minute)
 	config.BookClaimCount, config.BookBlockCount, config.BorrowerCount, config.Rate = 600, 5000, 16, 200
 	config.ReplicaCount, config.WatcherCount, config.Window.Duration, config.AuditClaimCount = 3, 6, time.Second, 50
-	config.Faults.Steps[0].DurationMs = 1000
+	config.GatewayCount, config.Faults.Steps[0].DurationMs = 1, 1000
 	book, err := fullbook.PlanBook(t.Context(), config, 1)
 	require.NoError(t, err)
 	report, err := newTestHarness(t, Options{}).RunBook(t.Context(), config, book)

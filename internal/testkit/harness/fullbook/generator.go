@@ -81,7 +81,7 @@ func Generate(ctx context.Context, book *Book, config *workload.Workload, target
 		return nil, err
 	}
 	defer g.client.Close()
-	if err := g.checkRegistry(ctx, cluster.Registry); err != nil {
+	if err := errors.Join(g.checkRegistry(ctx, cluster.Registry), checkGatewaysReady(ctx, cluster, target.GatewayURLs)); err != nil {
 		return nil, err
 	}
 	runtime.GC() // Otherwise the garbage of the preparation is collected during the timed part.
@@ -115,8 +115,8 @@ func newGenerator(ctx context.Context, book *Book, config *workload.Workload, ta
 		return nil, fmt.Errorf("part %v of a book of %d claims is empty", options.Part, len(book.Claims))
 	}
 	g = &generator{Options: options, book: book, workload: config, result: &Result{
-		BookDigest: book.computeDigest(), RegistryID: target.Genesis.RegistryID, Part: options.Part, Records: make([]ClaimRecord, claimCount),
-		RetryCounts: map[string]int{}, ReplicaSamples: map[string][]ReplicaSample{}, WatcherSamples: map[string][]WatcherSample{},
+		BookDigest: book.computeDigest(), RegistryID: target.Genesis.RegistryID, Part: options.Part, GatewayURLs: target.GatewayURLs,
+		Records: make([]ClaimRecord, claimCount), RetryCounts: map[string]int{}, ReplicaSamples: map[string][]ReplicaSample{}, WatcherSamples: map[string][]WatcherSample{},
 	}}
 	if g.truth, err = newGroundTruth(book.Chain); err != nil {
 		return nil, err

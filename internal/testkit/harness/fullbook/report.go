@@ -34,13 +34,14 @@ type Report struct {
 	GeneratorMicrosecondsPerClaim float64 `json:"generator_microseconds_per_claim"`
 	CheckSeconds                  float64 `json:"check_seconds"`
 
-	Phases     []Phase           `json:"phases"`
-	Generators []GeneratorReport `json:"generators"`
-	Leaders    []Leader          `json:"leaders"`
-	Outages    []Outage          `json:"outages"`
-	Watchers   []WatcherProcess  `json:"watchers"`
-	Backlogs   []Backlog         `json:"backlogs"`
-	Timeline   []Second          `json:"timeline"`
+	Phases        []Phase           `json:"phases"`
+	GatewayPhases []GatewayPhase    `json:"gateway_phases"`
+	Generators    []GeneratorReport `json:"generators"`
+	Leaders       []Leader          `json:"leaders"`
+	Outages       []Outage          `json:"outages"`
+	Watchers      []WatcherProcess  `json:"watchers"`
+	Backlogs      []Backlog         `json:"backlogs"`
+	Timeline      []Second          `json:"timeline"`
 
 	// Checks are about right answers, and CapacityChecks about keeping up. A violation of either fails the run.
 	Checks         checker.Results `json:"checks"`
@@ -86,26 +87,27 @@ func BuildReport(ctx context.Context, book *Book, config *workload.Workload, tar
 	if err != nil {
 		return nil, err
 	}
+	cluster, err := load.Connect(target.ReplicaURLs, "", target.Genesis.CACertificate)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
 	report := &Report{Book: book.Summarize()}
-	if report.Checks, err = merged.checkAnswers(ctx, target); err != nil {
+	if report.Checks, err = merged.checkAnswers(ctx, cluster.Registry, target); err != nil {
 		return nil, err
 	}
 	report.addMeasurements(merged, crashCount)
+	gatewayPhases, gatewayCheck := merged.measureGateways(ctx, cluster)
+	report.GatewayPhases, report.CapacityChecks = gatewayPhases, append(report.CapacityChecks, gatewayCheck)
 	report.ViolationCount = report.Checks.CountViolations() + report.CapacityChecks.CountViolations()
 	report.CheckSeconds = time.Since(checkStart).Seconds()
 	return report, nil
 }
 
-func (r *run) checkAnswers(ctx context.Context, target Target) (checker.Results, error) {
-	config := client.Config{ReplicaURLs: target.ReplicaURLs, CACertificate: target.Genesis.CACertificate, RegistryID: target.Genesis.RegistryID}
-	registry, err := client.New(config)
-	if err != nil {
-		return nil, err
-	}
-	defer registry.Close()
+func (r *run) checkAnswers(ctx context.Context, registry *client.Client, target Target) (_ checker.Results, err error) {
 	replicas := make([]*client.Client, len(target.ReplicaURLs))
 	for index, url := range target.ReplicaURLs {
-		config.ReplicaURLs = []string{url}
+		config := client.Config{ReplicaURLs: []string{url}, CACertificate: target.Genesis.CACertificate, RegistryID: target.Genesis.RegistryID}
 		if replicas[index], err = client.New(config); err != nil {
 			return nil, err
 		}
@@ -116,7 +118,7 @@ func (r *run) checkAnswers(ctx context.Context, target Target) (checker.Results,
 		return nil, fmt.Errorf("read the registry: %w", err)
 	}
 	verdicts, err := r.checkVerdicts(ctx)
-	checks := checker.Results{r.checkCalls(), r.checkClaims(ctx, registry, len(replicas), state.GetClaimCount()), verdicts, r.auditReplicas(ctx, replicas)}
+	checks := checker.Results{r.checkCalls(), r.checkFeed(ctx, registry, len(replicas), state), verdicts, r.auditReplicas(ctx, replicas)}
 	return checks, cmp.Or(err, ctx.Err())
 }
 

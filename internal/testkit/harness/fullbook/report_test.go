@@ -77,6 +77,8 @@ func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
 		}
 		require.Equal(t, Second{SealedCount: 301, MemberCount: report.Book.MemberCount, SettledCount: 301, VerdictCount: 301}, total)
 		require.NotEmpty(t, report.Leaders)
+		require.Len(t, report.GatewayPhases, 2)
+		require.Positive(t, report.GatewayPhases[1].Latency.P50)
 	})
 
 	t.Run("a missing, repeated or foreign result is refused", func(t *testing.T) {
@@ -105,7 +107,7 @@ func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
 			{"verdicts", func() { found.EventPosition.TxIndex++ }},
 			{"calls", func() { clean.VerdictEnd = 0 }},
 			{"claims", func() { clean.IDPrefix++ }},
-			{"claims", func() { clean.Sequence = 0 }},
+			{"claims", func() { clean.Sequence++ }},
 		} {
 			savedClean, savedFound := *clean, *found
 			test.damage()

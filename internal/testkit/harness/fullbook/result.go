@@ -35,6 +35,7 @@ type Result struct {
 	BookDigest, RegistryID common.Hash
 	Part                   Part
 	StartTime              time.Time
+	GatewayURLs            []string
 	// Records has one element for each claim of Part.
 	Records []ClaimRecord
 	// Calls has the calls that failed for good.

@@ -2,6 +2,7 @@
 package latency
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,19 @@ func Summarize(samples []time.Duration) Summary {
 	}
 	slices.Sort(samples)
 	return Summary{P50: GetQuantile(samples, 0.5), P99: GetQuantile(samples, 0.99), Max: GetQuantile(samples, 1), Count: len(samples)}
+}
+
+// SummarizeHistogram is Summarize for the count of samples at or below each bound, in seconds. It takes the bound for each sample.
+func SummarizeHistogram(cumulativeCounts map[float64]int) Summary {
+	bounds, total := slices.Sorted(maps.Keys(cumulativeCounts)), cumulativeCounts[math.Inf(1)]
+	if total == 0 || len(bounds) < 2 {
+		return Summary{}
+	}
+	getQuantile := func(quantile float64) float64 {
+		index := slices.IndexFunc(bounds, func(bound float64) bool { return float64(cumulativeCounts[bound]) >= quantile*float64(total) })
+		return 1000 * bounds[min(index, len(bounds)-2)] // JSON has no infinity.
+	}
+	return Summary{P50: getQuantile(0.5), P99: getQuantile(0.99), Max: getQuantile(1), Count: total}
 }
 
 // GetQuantile returns the nearest-rank quantile of sorted, which must not be empty, in milliseconds.

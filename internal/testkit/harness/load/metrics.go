@@ -41,6 +41,20 @@ func (c *Cluster) ScrapeMetrics(ctx context.Context, url string) Metrics {
 	return metrics
 }
 
+// AddHistogram adds the buckets of a histogram without labels, of the process at url, to cumulativeCounts. Its keys are their upper bounds.
+func (c *Cluster) AddHistogram(ctx context.Context, url, name string, cumulativeCounts map[float64]int) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	body, err := c.DownloadURL(ctx, url+"/metrics")
+	for line := range strings.Lines(string(body)) {
+		var bound, count float64
+		if _, err := fmt.Sscanf(line, name+`_bucket{le="%g"} %g`, &bound, &count); err == nil {
+			cumulativeCounts[bound] += int(count)
+		}
+	}
+	return err
+}
+
 // DownloadURL returns the body of a successful GET request.
 func (c *Cluster) DownloadURL(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
