@@ -149,11 +149,17 @@ func FuzzMultiproof(f *testing.F) {
 }
 
 func TestGroupProverEqualsWholeTrees(t *testing.T) {
+	for _, size := range []treehash.GroupSize{4, 8} {
+		requireGroupProofs(t, size)
+	}
+}
+
+func requireGroupProofs(t *testing.T, size treehash.GroupSize) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var prover treehash.GroupProver
 	for _, maxIndexCount := range []int{200, 1, 3} {
 		var trees []treehash.PartialTree
-		var knownLeaves, groupNodes, expectedRoots []common.Hash
+		var knownLeaves, expectedRoots []common.Hash
 		var expectedProofs []byte
 		for leafCount := 1; leafCount <= 200; leafCount++ {
 			tree, leaves := buildTree(leafCount)
@@ -163,14 +169,15 @@ func TestGroupProverEqualsWholeTrees(t *testing.T) {
 			}
 			slices.Sort(indexes)
 			for leafIndex, leaf := range leaves {
-				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/treehash.GroupSize == leafIndex/treehash.GroupSize }) {
+				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/int(size) == leafIndex/int(size) }) {
 					knownLeaves = append(knownLeaves, leaf)
 				}
 			}
-			trees, groupNodes = append(trees, treehash.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes}), append(groupNodes, tree.GroupNodes()...)
+			trees = append(trees, treehash.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes, UpperNodes: tree.GetUpperNodes(size)})
 			expectedProofs, expectedRoots = tree.AppendMultiproof(expectedProofs, indexes), append(expectedRoots, tree.Root())
 		}
-		proofs, roots := prover.AppendMultiproofs(nil, trees, knownLeaves, groupNodes)
+		proofs, roots, err := prover.AppendMultiproofs(nil, size, trees, knownLeaves)
+		require.NoError(t, err)
 		require.Equal(t, expectedRoots, roots)
 		require.Equal(t, expectedProofs, proofs)
 	}

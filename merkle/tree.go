@@ -54,11 +54,8 @@ func (t *Tree) visitSiblings(indexes []uint32, visit func(*common.Hash)) {
 	treehash.VisitSiblings(t.leafCount, indexes, func(depth, index int) { visit(&t.nodes[t.levelStarts[depth]+index]) })
 }
 
-// GroupNodes returns the top node of each group. The result is valid until the next call of Build.
-func (t *Tree) GroupNodes() []common.Hash {
-	level, width := t.nodes, t.leafCount
-	for width > treehash.CountGroups(t.leafCount) {
-		level, width = level[width:], (width+1)/2
-	}
-	return level[:width]
+// GetUpperNodes returns the levels from that of the groups upward, without the top node. The result is valid until the next call of Build.
+func (t *Tree) GetUpperNodes(size treehash.GroupSize) []common.Hash {
+	end := max(len(t.nodes)-1, 0)
+	return t.nodes[end-size.CountUpperNodes(t.leafCount) : end]
 }

@@ -157,8 +157,8 @@ func (f *chainFlags) openSimulatedChain(opened source.Config, attestedCount uint
 	if err != nil {
 		return nil, err
 	}
-	eventCount := uint64(float64(config.BlockCount) * config.EventsPerBlock)
-	if err := source.CheckFreeDisk(config.BlockCount, eventCount, opened); err != nil {
+	blockCount, eventCount := config.EstimateSize()
+	if err := source.CheckFreeDisk(blockCount, eventCount, opened); err != nil {
 		return nil, err
 	}
 	return simulated.Open(opened.DataDirectory, config, extraEvents, attestedCount)

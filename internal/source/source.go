@@ -19,6 +19,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
@@ -161,11 +162,25 @@ func (s *Source) openComponents(ctx context.Context, config Config) error {
 		}
 	}
 	s.awaitsAttestors.Store(config.HasRegistry && s.Index.NextHeight() > descriptor.Source.FirstHeight)
-	if s.Groups, err = groups.Open(filepath.Join(config.DataDirectory, groupsDirectory), s.Chain, s.Headers, config.Logger); err != nil {
+	if s.Groups, err = groups.Open(filepath.Join(config.DataDirectory, groupsDirectory), s.selectGroupSize(), s.Chain, s.Headers, config.Logger); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.Groups)
 	return s.resolveChainID()
+}
+
+// sizedChain is a Chain that knows its size before it is read.
+type sizedChain interface {
+	EstimateSize() (blockCount, eventCount uint64)
+}
+
+func (s *Source) selectGroupSize() treehash.GroupSize {
+	var blockCount, eventCount uint64
+	if chain, isSized := s.Chain.(sizedChain); isSized {
+		blockCount, eventCount = chain.EstimateSize()
+	}
+	shardCount := uint64(max(s.Headers.GetLayout().ShardCount, 1))
+	return groups.SelectGroupSize(blockCount/shardCount, eventCount/shardCount)
 }
 
 // GetAttestors returns the set under which the source collects attestations.

@@ -1,121 +1,142 @@
 package treehash
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
 
-const (
-	groupDepth = 3
-	// GroupSize is the number of leaves in a group: an aligned subtree, of which a tree's last may be smaller.
-	GroupSize = 1 << groupDepth
-)
+// GroupSize is the number of leaves in a group: an aligned subtree, of which a tree's last may be smaller. It is a power of two.
+type GroupSize int
+
+// GetDepth returns the level of the groups' top nodes. The leaves have depth 0.
+func (s GroupSize) GetDepth() int { return bits.TrailingZeros(uint(s)) }
 
 // CountGroups returns the number of groups in a tree of leafCount leaves.
-func CountGroups(leafCount int) int { return (leafCount + GroupSize - 1) / GroupSize }
+func (s GroupSize) CountGroups(leafCount int) int { return (leafCount + int(s) - 1) >> s.GetDepth() }
 
-// PartialTree is a tree of which a prover knows the group nodes, and the leaves of only the groups that hold Indexes.
+// CountUpperNodes returns the length of PartialTree.UpperNodes.
+func (s GroupSize) CountUpperNodes(leafCount int) (nodeCount int) {
+	for width := s.CountGroups(leafCount); width > 1; width = (width + 1) / 2 {
+		nodeCount += width
+	}
+	return nodeCount
+}
+
+// PartialTree is a tree of which a prover knows the upper nodes, and the leaves of only the groups that hold Indexes.
 type PartialTree struct {
 	LeafCount uint32
 	// Indexes are those of the leaves to prove. There is at least one, and they are ascending and below LeafCount.
 	Indexes []uint32
+	// UpperNodes concatenates the levels from that of the groups upward, without the top node.
+	UpperNodes []common.Hash
 }
 
-// GroupProver builds the multiproofs of many partial trees together, so that independent hashes share the CPU's
-// pipelines. The zero value is ready for use. It belongs to one goroutine.
+// GroupProver builds the multiproofs of many partial trees together, so that independent hashes and cache misses overlap.
+// The zero value is ready for use. It belongs to one goroutine.
 type GroupProver struct {
-	// lower has a tree for each group with known leaves, and upper a tree over the group nodes of each partial tree.
-	lower, upper forest
-	// knownGroups has, for each tree of lower, the index of its top in groupNodes.
-	knownGroups []int
-	// lowerIndexes is the inverse of knownGroups.
-	lowerIndexes []int
-	roots        []common.Hash
+	// groupIndexes and widths have an element for each group with known leaves: its index in its tree, and its leaf count.
+	groupIndexes []uint32
+	widths       []int
+	// levels[depth] concatenates that level of those groups, each padded to the width of a whole group.
+	levels   [MaxDepth][]common.Hash
+	siblings []*common.Hash
+	extents  []treeExtent
+	verifier Batch
 }
 
-// AppendMultiproofs appends the multiproof of each tree, and returns the roots to which they lead, which are valid until
-// the next call. leaves and groupNodes concatenate those of trees. The nodes of groups with known leaves are overwritten,
-// so a root authenticates every input of its tree.
-func (p *GroupProver) AppendMultiproofs(dst []byte, trees []PartialTree, leaves, groupNodes []common.Hash) (_ []byte, roots []common.Hash) {
-	p.layOutForests(trees, len(groupNodes))
-	for i, top := range p.lower.buildLevels(leaves) {
-		groupNodes[p.knownGroups[i]] = top
-	}
-	p.roots = p.roots[:0]
-	lowerIndexes := p.lowerIndexes
-	for treeIndex, top := range p.upper.buildLevels(groupNodes) {
-		tree := trees[treeIndex]
-		VisitSiblings(int(tree.LeafCount), tree.Indexes, func(depth, index int) {
-			if shift := groupDepth - depth; shift > 0 {
-				dst = append(dst, p.lower.getNode(lowerIndexes[index>>shift], depth, index&(1<<shift-1))[:]...)
-			} else {
-				dst = append(dst, p.upper.getNode(treeIndex, -shift, index)[:]...)
-			}
-		})
-		lowerIndexes = lowerIndexes[CountGroups(int(tree.LeafCount)):]
-		p.roots = append(p.roots, top, encodeLeafCount(tree.LeafCount))
-	}
-	hashPairs(p.roots[:len(trees)], p.roots)
-	return dst, p.roots[:len(trees)]
-}
+// treeExtent is where one tree's elements of GroupProver end. upperStart is the index of its first sibling from UpperNodes.
+type treeExtent struct{ groupEnd, upperStart int }
 
-func (p *GroupProver) layOutForests(trees []PartialTree, groupCount int) {
-	p.lower.widths, p.upper.widths, p.knownGroups = p.lower.widths[:0], p.upper.widths[:0], p.knownGroups[:0]
-	p.lowerIndexes = resizeSlice(p.lowerIndexes, groupCount)
+// AppendMultiproofs appends the multiproof of each tree, and returns the roots to which they lead, which are valid until the next
+// call. leaves concatenates the known ones of trees. A root authenticates its tree's leaves, leaf count and multiproof.
+func (p *GroupProver) AppendMultiproofs(dst []byte, size GroupSize, trees []PartialTree, leaves []common.Hash) (_ []byte, roots []common.Hash, _ error) {
+	p.listGroups(size, trees)
+	p.buildLevels(size, leaves)
+	p.siblings = p.siblings[:0]
 	firstGroup := 0
+	for i := range trees {
+		p.extents[i].upperStart = p.addSiblings(size, &trees[i], firstGroup, p.extents[i].groupEnd)
+		firstGroup = p.extents[i].groupEnd
+	}
+	// The copies have a loop of their own, so that their cache misses overlap.
+	start := len(dst)
+	dst = slices.Grow(dst, len(p.siblings)*common.HashLength)[:start+len(p.siblings)*common.HashLength]
+	for i, sibling := range p.siblings {
+		*(*common.Hash)(dst[start+i*common.HashLength:]) = *sibling
+	}
+	clear(p.siblings)
+
+	p.verifier.Reset()
+	tops, firstGroup := p.levels[size.GetDepth()], 0
+	for i, extent := range p.extents {
+		groupCount := uint32(size.CountGroups(int(trees[i].LeafCount)))
+		upperProof := dst[start+extent.upperStart*common.HashLength:]
+		if _, err := p.verifier.Add(groupCount, p.groupIndexes[firstGroup:extent.groupEnd], tops[firstGroup:extent.groupEnd], upperProof); err != nil {
+			return nil, nil, err
+		}
+		p.verifier.tops[i].index, firstGroup = trees[i].LeafCount, extent.groupEnd
+	}
+	return dst, p.verifier.ComputeRoots(), nil
+}
+
+func (p *GroupProver) listGroups(size GroupSize, trees []PartialTree) {
+	p.groupIndexes, p.widths, p.extents = p.groupIndexes[:0], p.widths[:0], p.extents[:0]
+	depth := size.GetDepth()
 	for _, tree := range trees {
 		for i, index := range tree.Indexes {
-			if group := int(index / GroupSize); i == 0 || group != int(tree.Indexes[i-1]/GroupSize) {
-				p.lowerIndexes[firstGroup+group] = len(p.knownGroups)
-				p.knownGroups = append(p.knownGroups, firstGroup+group)
-				p.lower.widths = append(p.lower.widths, min(GroupSize, int(tree.LeafCount)-group*GroupSize))
+			if group := index >> depth; i == 0 || group != tree.Indexes[i-1]>>depth {
+				p.groupIndexes, p.widths = append(p.groupIndexes, group), append(p.widths, min(int(size), int(tree.LeafCount-group<<depth)))
 			}
 		}
-		p.upper.widths = append(p.upper.widths, CountGroups(int(tree.LeafCount)))
-		firstGroup += CountGroups(int(tree.LeafCount))
+		p.extents = append(p.extents, treeExtent{groupEnd: len(p.widths)})
 	}
 }
 
-// forest holds the nodes of many non-empty trees, so that one call of hashPairs computes a level of all of them.
-type forest struct {
-	// widths has the leaf count of each tree. buildLevels overwrites it.
-	widths []int
-	// levels[depth] concatenates that level of each tree in which it has several nodes, padded to an even width.
-	levels [MaxDepth][]common.Hash
-	// starts[depth] has the index of each tree's first node in levels[depth].
-	starts        [MaxDepth][]int
-	parents, tops []common.Hash
-}
-
-// buildLevels takes the concatenated leaves of the trees, and returns their top nodes.
-func (f *forest) buildLevels(nodes []common.Hash) []common.Hash {
-	f.tops = resizeSlice(f.tops, len(f.widths))
-	for depth := 0; len(nodes) > 0; depth++ {
-		level, starts := f.levels[depth][:0], resizeSlice(f.starts[depth], len(f.widths))
-		for i, width := range f.widths {
-			if starts[i] = len(level); width == 1 {
-				f.tops[i], f.widths[i] = nodes[0], 0
-			} else if level = append(level, nodes[:width]...); width%2 == 1 {
-				level = append(level, common.Hash{})
-			}
-			nodes = nodes[width:]
-		}
-		f.parents = resizeSlice(f.parents, len(level)/2)
-		hashPairs(f.parents, level)
-		for i, width := range f.widths {
-			if last := starts[i] + width - 1; width%2 == 1 {
-				f.parents[last/2] = level[last]
-			}
-			f.widths[i] = (width + 1) / 2
-		}
-		f.levels[depth], f.starts[depth], nodes = level, starts, f.parents
+// buildLevels overwrites p.widths.
+func (p *GroupProver) buildLevels(size GroupSize, leaves []common.Hash) {
+	stride := int(size)
+	p.levels[0] = resizeSlice(p.levels[0], len(p.widths)*stride)
+	for i, width := range p.widths {
+		leaves = leaves[copy(p.levels[0][i*stride:], leaves[:width]):]
 	}
-	return f.tops
+	for depth := 0; stride > 1; depth, stride = depth+1, stride/2 {
+		children := p.levels[depth]
+		parents := resizeSlice(p.levels[depth+1], len(children)/2)
+		hashPairs(parents, children)
+		for i, width := range p.widths {
+			if last := i*stride + width - 1; width%2 == 1 {
+				parents[last/2] = children[last]
+			}
+			p.widths[i] = (width + 1) / 2
+		}
+		p.levels[depth+1] = parents
+	}
 }
 
-func (f *forest) getNode(treeIndex, depth, index int) *common.Hash {
-	return &f.levels[depth][f.starts[depth][treeIndex]+index]
+// addSiblings adds the multiproof of tree, which has the known groups from firstGroup to groupEnd. It returns the index at which
+// the siblings from UpperNodes start.
+func (p *GroupProver) addSiblings(size GroupSize, tree *PartialTree, firstGroup, groupEnd int) (upperStart int) {
+	groupDepth, groupIndexes := size.GetDepth(), p.groupIndexes[firstGroup:groupEnd]
+	level, levelDepth, levelWidth := tree.UpperNodes, groupDepth, size.CountGroups(int(tree.LeafCount))
+	upperStart = len(p.siblings)
+	VisitSiblings(int(tree.LeafCount), tree.Indexes, func(depth, index int) {
+		if shift := groupDepth - depth; shift > 0 {
+			group := 0
+			if len(groupIndexes) > 1 {
+				group, _ = slices.BinarySearch(groupIndexes, uint32(index>>shift))
+			}
+			p.siblings = append(p.siblings, &p.levels[depth][(firstGroup+group)<<shift|index&(1<<shift-1)])
+			upperStart++
+			return
+		}
+		for ; levelDepth < depth; levelDepth++ {
+			level, levelWidth = level[levelWidth:], (levelWidth+1)/2
+		}
+		p.siblings = append(p.siblings, &level[index])
+	})
+	return upperStart
 }
 
 // resizeSlice returns length elements of unspecified value, in the memory of buffer if they fit.

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
+	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -21,7 +22,6 @@ import (
 const (
 	// eventsPerFrame trades disk space for proving time: see journal/proving.md.
 	eventsPerFrame = 64
-	groupsPerFrame = eventsPerFrame / treehash.GroupSize
 
 	frameHeaderSize = 8
 	// The factor covers the frame header and the growth of incompressible input.
@@ -116,10 +116,10 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 }
 
 // AppendCursors implements groups.Reader.
-func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
-	endIndex := len(dst) + treehash.CountGroups(len(block.Events))
+func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.GroupSize) ([]uint64, error) {
+	endIndex := len(dst) + size.CountGroups(len(block.Events))
 	err := c.visitFrames(block.Height, func(offset int, frame []byte) error {
-		for i := 0; offset > 0 && i < groupsPerFrame && len(dst) < endIndex; i++ {
+		for i := 0; offset > 0 && i < eventsPerFrame/int(size) && len(dst) < endIndex; i++ {
 			dst = append(dst, uint64(offset)<<32|uint64(len(frame)))
 		}
 		return nil
@@ -136,7 +136,8 @@ type frameCache struct {
 }
 
 // ReadGroup implements groups.Reader.
-func (c *Chain) ReadGroup(height uint64, groupIndex int, cursor uint64, group *groups.Group) (err error) {
+func (c *Chain) ReadGroup(location groups.Location, group *groups.Group) (err error) {
+	height, cursor := location.Height, location.Cursor
 	cache, ok := group.Cache.(*frameCache)
 	if !ok {
 		cache = new(frameCache)
@@ -146,9 +147,25 @@ func (c *Chain) ReadGroup(height uint64, groupIndex int, cursor uint64, group *g
 		cache.height, cache.cursor = height, cursor
 		cache.events, err = c.decodeFrame(cache)
 	}
-	events := cache.events[min(groupIndex%groupsPerFrame*treehash.GroupSize, len(cache.events)):]
-	group.Events = events[:min(treehash.GroupSize, len(events))]
+	events := cache.events[min(location.FirstLogIndex%eventsPerFrame, len(cache.events)):]
+	group.Events = events[:min(int(location.Size), len(events))]
 	return wrapReadError(height, err)
+}
+
+// PrefetchGroups starts to read the frames of locations. ReadGroup reports any error.
+func (c *Chain) PrefetchGroups(locations []groups.Location) {
+	heights := make([]uint64, len(locations))
+	for i := range locations {
+		heights[i] = locations[i].Height
+	}
+	var view recordlog.View
+	if c.records.LocateRecords(&view, heights, maxRecordSize) != nil {
+		return
+	}
+	for i, location := range locations {
+		view.Extents[i] = recordlog.Extent{Offset: view.Extents[i].Offset + int64(location.Cursor>>32), Size: int(uint32(location.Cursor))}
+	}
+	c.records.Data.Prefetch(view.Extents)
 }
 
 // decodeFrame returns the events at the height and cursor of cache, in its memory.

@@ -1,25 +1,33 @@
 // Package groups proves members without reading or hashing their whole blocks.
 //
-// A group is treehash.GroupSize consecutive events. Each block has a stored table: its event count and, for each group,
-// the group's tree node, a Bloom filter of its events, and a cursor with which the chain reads them. A proof reads only
-// the groups that may hold a member.
+// A group is 4 or 8 consecutive events. Each block has a stored table: its events root, the nodes of its tree from the groups
+// upward, Bloom filters of its events, and for each group a cursor with which the chain reads it. A proof reads only the groups
+// that may hold a member.
 //
-// No table is trusted. Every proof must lead to the events root in the header log, and have as many members as the index
-// counts. Otherwise the table is computed again from its block. journal/proving.md has the alternatives.
+// A table's root is compared with the header when the table is computed. Nothing else in it is trusted: every proof must lead
+// from its events to that root, and have as many members as the index counts. Otherwise the table is computed again from its
+// block. journal/proving.md and journal/proving-cost.md have the alternatives.
 package groups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
 
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/statefile"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -28,13 +36,38 @@ import (
 // BatchSize is the most tables that AppendBatch adds.
 const BatchSize = 1 << 14
 
+const (
+	// formatFile holds a format. The tables of v0.3.0 and later releases without it have format 1.
+	formatFile    = "format.json"
+	formatVersion = 2
+)
+
+type format struct {
+	Version   int                `json:"version"`
+	GroupSize treehash.GroupSize `json:"group_size"`
+}
+
 // Reader reads the blocks of a chain, whole or by group. It is safe for concurrent use.
 type Reader interface {
 	ledger.BlockReader
 	// AppendCursors appends the cursor of each group of block, which ReadBlock has returned.
-	AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error)
-	// ReadGroup sets group.Events. With a wrong groupIndex or cursor, it fails or sets any valid events.
-	ReadGroup(height uint64, groupIndex int, cursor uint64, group *Group) error
+	AppendCursors(dst []uint64, block *ledger.Block, size treehash.GroupSize) ([]uint64, error)
+	// ReadGroup sets group.Events. With a wrong location, it fails or sets any valid events.
+	ReadGroup(location Location, group *Group) error
+}
+
+// prefetcher is a Reader whose groups are on disk.
+type prefetcher interface {
+	// PrefetchGroups starts to read groups that ReadGroup is about to be called for.
+	PrefetchGroups(locations []Location)
+}
+
+// Location identifies a group.
+type Location struct {
+	Height        uint64
+	FirstLogIndex int
+	Size          treehash.GroupSize
+	Cursor        uint64
 }
 
 // Group is the events of one group. Consecutive calls of one Reader reuse its memory.
@@ -47,6 +80,7 @@ type Group struct {
 // Store has the tables of the owned blocks of a prefix of a header log. One goroutine appends while any number prove.
 type Store struct {
 	tables    *recordlog.Log
+	groupSize treehash.GroupSize
 	directory string
 	chain     Reader
 	headers   *headerlog.Log
@@ -57,27 +91,68 @@ type Store struct {
 	batches sync.Pool
 }
 
-// Open opens or creates the store in directory, to which the caller has exclusive access. It discards a store that is
-// unreadable or ahead of headers.
-func Open(directory string, chain Reader, headers *headerlog.Log, logger *slog.Logger) (*Store, error) {
-	tables, err := recordlog.Open(directory, headers.Source().FirstHeight)
-	if err == nil && tables.NextHeight() > headers.NextHeight() {
-		err = errors.Join(fmt.Errorf("block %d has no header", headers.NextHeight()), tables.Close())
-	}
-	if err != nil {
-		logger.Warn("discarding the group tables", "directory", directory, "error", err)
-		if err := os.RemoveAll(directory); err != nil {
-			return nil, err
-		}
-		if tables, err = recordlog.Open(directory, headers.Source().FirstHeight); err != nil {
-			return nil, err
-		}
-	}
-	return &Store{
-		tables: tables, directory: directory, chain: chain, headers: headers, logger: logger,
+// Open opens the store in directory, to which the caller has exclusive access, or creates one with groups of newSize. It discards
+// a store that is unreadable, of an earlier format, or not of headers.
+func Open(directory string, newSize treehash.GroupSize, chain Reader, headers *headerlog.Log, logger *slog.Logger) (*Store, error) {
+	store := &Store{
+		directory: directory, chain: chain, headers: headers, logger: logger,
 		corruptionWarnings: rate.Sometimes{Interval: time.Minute},
 		batches:            sync.Pool{New: func() any { return new(proofBatch) }},
-	}, nil
+	}
+	if filesystem.MayExist(directory) {
+		err := store.openTables()
+		if err == nil {
+			return store, nil
+		}
+		logger.Warn("discarding the group tables, so proofs are slower until they are built again", "directory", directory, "cause", err)
+	}
+	if err := cmp.Or(os.RemoveAll(directory), filesystem.CreateDirectory(directory, 0o755)); err != nil {
+		return nil, err
+	}
+	if err := statefile.Save(filepath.Join(directory, formatFile), format{formatVersion, newSize}); err != nil {
+		return nil, err
+	}
+	return store, store.openTables()
+}
+
+func (s *Store) openTables() (err error) {
+	stored := format{Version: 1}
+	if err := statefile.Load(filepath.Join(s.directory, formatFile), &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if s.groupSize = stored.GroupSize; stored.Version != formatVersion || s.groupSize != smallGroupSize && s.groupSize != largeGroupSize {
+		return fmt.Errorf("they have format %d; expected %d with groups of %d or %d", stored.Version, formatVersion, smallGroupSize, largeGroupSize)
+	}
+	if s.tables, err = recordlog.Open(s.directory, s.headers.Source().FirstHeight); err != nil {
+		return err
+	}
+	if err := s.checkLastTable(); err != nil {
+		return errors.Join(err, s.tables.Close())
+	}
+	return nil
+}
+
+// checkLastTable returns an error if the tables are ahead of the header log, or end on another chain.
+func (s *Store) checkLastTable() error {
+	nextHeight := s.NextHeight()
+	if nextHeight > s.headers.NextHeight() {
+		return fmt.Errorf("block %d has no header", s.headers.NextHeight())
+	}
+	if nextHeight == s.headers.Source().FirstHeight || !s.headers.GetLayout().IsOwned(nextHeight-1) {
+		return nil
+	}
+	var view recordlog.View
+	heights := []uint64{nextHeight - 1}
+	return s.tables.ViewRecords(&view, heights, maxTableSize, func() error { return s.checkRoots(heights, view.Records) })
+}
+
+// checkRoots returns an error unless each of tables has the events root of the header at that element of heights.
+func (s *Store) checkRoots(heights []uint64, tables [][]byte) error {
+	roots := make([]common.Hash, len(tables))
+	for i, encoded := range tables {
+		copy(roots[i][:], encoded[min(rootOffset, len(encoded)):])
+	}
+	return s.headers.CheckEventsRoots(heights, roots)
 }
 
 // Close closes the store's files.
@@ -96,10 +171,15 @@ func (s *Store) AppendBatch(ctx context.Context) error {
 		endHeight = min(layout.GetEnd(fromHeight), endHeight)
 	}
 	tables := make([][]byte, min(endHeight-fromHeight, BatchSize))
+	heights := make([]uint64, len(tables))
 	err := parallel.ForEachWithBuffer(ctx, len(tables), func(index int, encoder *tableEncoder) (err error) {
-		tables[index], err = encoder.encodeTable(s.chain, fromHeight+uint64(index))
+		heights[index] = fromHeight + uint64(index)
+		tables[index], err = encoder.encodeTable(s.chain, s.groupSize, heights[index])
 		return err
 	})
+	if err == nil {
+		err = s.checkRoots(heights, tables)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,107 +2,86 @@ package groups
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/merkle"
 )
 
-// The layout of a table. It and the hash functions below are a stored format.
+// A table has these sections, with little-endian integers. They and the hash functions of filter.go are a stored format.
+//
+//	event count u32, events root
+//	a subject filter u64 for each eventsPerFilter events
+//	for each group: an emitter filter u64 and a cursor u64
+//	treehash.PartialTree.UpperNodes
+//
+// A proof scans the subject filters, and reads only one entry and one node of each level besides.
 const (
-	eventCountSize = 4
+	rootOffset      = 4
+	filtersOffset   = rootOffset + common.HashLength
+	filterSize      = 8
+	eventsPerFilter = 4
+	entrySize       = 16
 
-	subjectsOffset = common.HashLength
-	emittersOffset = subjectsOffset + 16
-	cursorOffset   = emittersOffset + 8
-	entrySize      = cursorOffset + 8
+	// The group sizes. A smaller group needs fewer events read and hashed for a proof, and more disk.
+	smallGroupSize, largeGroupSize treehash.GroupSize = eventsPerFilter, 2 * eventsPerFilter
+	// maxSmallGroupBytes leaves room for the index and the headers on a disk of 25 GB, and in as much page cache.
+	maxSmallGroupBytes = 12e9
 
-	maxTableSize = eventCountSize + ledger.MaxBlockEvents/treehash.GroupSize*entrySize
+	maxTableSize = filtersOffset + ledger.MaxBlockEvents*common.HashLength
 )
 
-// EstimateBytes returns the disk space of the tables of a chain.
+// SelectGroupSize returns the size of the groups of a new store of about that many blocks and events. If eventCount is 0 because
+// it is unknown, the result takes the least disk.
+func SelectGroupSize(blockCount, eventCount uint64) treehash.GroupSize {
+	if eventCount == 0 || estimateBytes(smallGroupSize, blockCount, eventCount) > maxSmallGroupBytes {
+		return largeGroupSize
+	}
+	return smallGroupSize
+}
+
+// EstimateBytes returns the disk space of a new store.
 func EstimateBytes(blockCount, eventCount uint64) uint64 {
-	const recordOffsetSize = 8
-	return blockCount*(recordOffsetSize+eventCountSize+entrySize/2) + eventCount*entrySize/treehash.GroupSize
+	return estimateBytes(SelectGroupSize(blockCount, eventCount), blockCount, eventCount)
 }
 
-// bloomFilter summarizes a set of events.
-type bloomFilter struct {
-	// subjects has the bits of hashSubject for each subject in any slot.
-	subjects [2]uint64
-	// emitters has the bits of hashEmitter for each contract and topic 0.
-	emitters uint64
+func estimateBytes(size treehash.GroupSize, blockCount, eventCount uint64) uint64 {
+	const recordOffsetSize, groupBytes = 8, entrySize + 2*common.HashLength
+	return blockCount*(recordOffsetSize+filtersOffset+groupBytes/2) + eventCount*filterSize/eventsPerFilter + eventCount*groupBytes/uint64(size)
 }
 
-func hashKey(key *[common.AddressLength]byte) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
-	hash := binary.BigEndian.Uint64(key[:]) * multiplier
-	hash = (hash ^ binary.BigEndian.Uint64(key[common.AddressLength-8:])) * multiplier
-	return (hash ^ hash>>32) * multiplier
+// table is the sections of a stored or computed table, whose memory it aliases.
+type table struct {
+	eventCount       int
+	root             *common.Hash
+	filters, entries []byte
+	upperNodes       []common.Hash
 }
 
-// selectBits returns a word with the three bits that the top 18 bits of hash name.
-func selectBits(hash uint64) uint64 { return 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64) }
-
-func hashSubject(subject *common.Address) [2]uint64 {
-	hash := hashKey((*[common.AddressLength]byte)(subject))
-	return [2]uint64{selectBits(hash), selectBits(hash << 18)}
+// locateSections returns the offsets of the entries and of the nodes, and the size of the table.
+func locateSections(size treehash.GroupSize, eventCount int) (entriesOffset, nodesOffset, tableSize int) {
+	entriesOffset = filtersOffset + (eventCount+eventsPerFilter-1)/eventsPerFilter*filterSize
+	nodesOffset = entriesOffset + size.CountGroups(eventCount)*entrySize
+	return entriesOffset, nodesOffset, nodesOffset + size.CountUpperNodes(eventCount)*common.HashLength
 }
 
-func hashEmitter(contract *common.Address, topic0 *common.Hash) uint64 {
-	return selectBits(hashKey((*[common.AddressLength]byte)(contract))) | selectBits(hashKey((*[common.AddressLength]byte)(topic0[:])))
-}
-
-func (f *bloomFilter) addEvent(event *ledger.Event) {
-	if len(event.Topics) == 0 {
-		return
-	}
-	f.emitters |= hashEmitter(&event.Contract, &event.Topics[0])
-	matches := claim.AppendMatches(make([]claim.Match, 0, claim.Data7), event)
-	for i := range matches {
-		bits := hashSubject(&matches[i].Subject)
-		f.subjects[0] |= bits[0]
-		f.subjects[1] |= bits[1]
-	}
-}
-
-// Query is a scope, with the Bloom filter bits of its events. It is immutable.
-type Query struct {
-	scope claim.Scope
-	// subjectBits is zero for a scope without a subject.
-	subjectBits [2]uint64
-	// emitterBits has an element for each contract and topic 0.
-	emitterBits []uint64
-}
-
-// NewQuery returns the query for a valid scope.
-func NewQuery(scope claim.Scope) *Query {
-	termGroups := scope.Filter.Groups()
-	query := &Query{scope: scope, emitterBits: make([]uint64, len(termGroups))}
-	if scope.Subject != nil {
-		query.subjectBits = hashSubject(scope.Subject)
-	}
-	for i := range termGroups {
-		query.emitterBits[i] = hashEmitter(&termGroups[i].Contract, &termGroups[i].Topic0)
-	}
-	return query
-}
-
-// mayMatch is false only if the group of entry has no event in the scope.
-func (q *Query) mayMatch(entry *[entrySize]byte) bool {
-	if q.subjectBits[0]&^binary.BigEndian.Uint64(entry[subjectsOffset:])|q.subjectBits[1]&^binary.BigEndian.Uint64(entry[subjectsOffset+8:]) != 0 {
-		return false
-	}
-	emitters := binary.BigEndian.Uint64(entry[emittersOffset:])
-	for _, bits := range q.emitterBits {
-		if bits&^emitters == 0 {
-			return true
+func (t *table) decodeSections(size treehash.GroupSize, height uint64, encoded []byte) error {
+	if len(encoded) >= filtersOffset {
+		t.eventCount = int(binary.LittleEndian.Uint32(encoded))
+		if entriesOffset, nodesOffset, tableSize := locateSections(size, t.eventCount); len(encoded) == tableSize {
+			t.root, t.filters, t.entries = (*common.Hash)(encoded[rootOffset:]), encoded[filtersOffset:entriesOffset], encoded[entriesOffset:nodesOffset]
+			if t.upperNodes = nil; nodesOffset < tableSize {
+				t.upperNodes = unsafe.Slice((*common.Hash)(encoded[nodesOffset:]), (tableSize-nodesOffset)/common.HashLength)
+			}
+			return nil
 		}
 	}
-	return false
+	return apierror.New(apierror.StorageFailure, "the table of block %d has %d bytes, which does not fit its event count", height, len(encoded))
 }
 
 // tableEncoder is the reusable memory of encodeTable.
@@ -110,28 +89,43 @@ type tableEncoder struct {
 	block   ledger.Block
 	tree    merkle.Tree
 	cursors []uint64
+	matches []claim.Match
 }
 
-// encodeTable reads the whole block at height, and returns its table in a new buffer.
-func (e *tableEncoder) encodeTable(chain Reader, height uint64) (table []byte, err error) {
+// encodeTable reads the whole block at height, and returns its table in a new buffer. The caller checks its root.
+func (e *tableEncoder) encodeTable(chain Reader, size treehash.GroupSize, height uint64) (encoded []byte, err error) {
 	if err := chain.ReadBlock(height, &e.block); err != nil {
 		return nil, err
 	}
-	if e.cursors, err = chain.AppendCursors(e.cursors[:0], &e.block); err != nil {
+	if e.cursors, err = chain.AppendCursors(e.cursors[:0], &e.block, size); err != nil {
 		return nil, err
 	}
 	e.block.BuildTree(&e.tree)
 	events := e.block.Events
-	table = binary.BigEndian.AppendUint32(make([]byte, 0, eventCountSize+len(e.cursors)*entrySize), uint32(len(events)))
-	for groupIndex, node := range e.tree.GroupNodes() {
-		var filter bloomFilter
-		for i := groupIndex * treehash.GroupSize; i < min((groupIndex+1)*treehash.GroupSize, len(events)); i++ {
-			filter.addEvent(&events[i])
+	entriesOffset, nodesOffset, tableSize := locateSections(size, len(events))
+	encoded = make([]byte, nodesOffset, tableSize)
+	binary.LittleEndian.PutUint32(encoded, uint32(len(events)))
+	*(*common.Hash)(encoded[rootOffset:]) = e.tree.Root()
+	for i := range events {
+		event := &events[i]
+		if len(event.Topics) == 0 {
+			continue
 		}
-		table = append(table, node[:]...)
-		for _, word := range [...]uint64{filter.subjects[0], filter.subjects[1], filter.emitters, e.cursors[groupIndex]} {
-			table = binary.BigEndian.AppendUint64(table, word)
+		setBits(encoded[entriesOffset+i>>size.GetDepth()*entrySize:], hashEmitter(&event.Contract, &event.Topics[0]))
+		e.matches = claim.AppendMatches(e.matches[:0], event)
+		for j := range e.matches {
+			setBits(encoded[filtersOffset+i/eventsPerFilter*filterSize:], hashSubject(&e.matches[j].Subject))
 		}
 	}
-	return table, nil
+	for groupIndex, cursor := range e.cursors {
+		binary.LittleEndian.PutUint64(encoded[entriesOffset+groupIndex*entrySize+filterSize:], cursor)
+	}
+	for _, node := range e.tree.GetUpperNodes(size) {
+		encoded = append(encoded, node[:]...)
+	}
+	return encoded, nil
+}
+
+func setBits(filter []byte, bits uint64) {
+	binary.LittleEndian.PutUint64(filter, binary.LittleEndian.Uint64(filter)|bits)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -73,15 +72,14 @@ func (f *File) Close() error {
 }
 
 // ReadMapped fills buffer from offset without a system call. A page fault that fails is an error.
-func (f *File) ReadMapped(buffer []byte, offset int64) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if recover() != nil {
-			err = apierror.New(apierror.StorageFailure, "read %d bytes at offset %d of %s: I/O error or end of file", len(buffer), offset, f.Name())
+func (f *File) ReadMapped(buffer []byte, offset int64) error {
+	return f.viewMapping(func(content []byte) error {
+		if offset+int64(len(buffer)) > int64(len(content)) {
+			return apierror.New(apierror.StorageFailure, "read %d bytes at offset %d of %s: end of file", len(buffer), offset, f.Name())
 		}
-	}()
-	copy(buffer, (*f.mapping.Load())[offset:][:len(buffer)])
-	return nil
+		copy(buffer, content[offset:])
+		return nil
+	})
 }
 
 // WriteDurably writes the concatenation of buffers at offset, and syncs the file.

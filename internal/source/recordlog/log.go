@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 )
@@ -84,19 +83,11 @@ func (l *Log) NextHeight() uint64 { return l.state.Load().NextHeight }
 // LocateRecord returns the range of the record at height. It lies within Data and has at most maxSize bytes, also
 // if the stored offsets are corrupt.
 func (l *Log) LocateRecord(height uint64, maxSize int) (offset int64, size int, err error) {
-	current := l.state.Load()
-	if height < current.FirstHeight || height >= current.NextHeight {
-		return 0, 0, apierror.New(apierror.StorageFailure, "%s has no record of height %d", l.Data.Name(), height)
-	}
-	var offsets [2 * offsetSize]byte
-	if err := l.offsets.ReadMapped(offsets[:], current.locateOffset(height)); err != nil {
+	view := View{Extents: make([]Extent, 0, 1)}
+	if err := l.LocateRecords(&view, []uint64{height}, maxSize); err != nil {
 		return 0, 0, err
 	}
-	start, end := binary.BigEndian.Uint64(offsets[:]), binary.BigEndian.Uint64(offsets[offsetSize:])
-	if start > end || end > uint64(current.DataSize) || end-start > uint64(maxSize) {
-		return 0, 0, apierror.New(apierror.StorageFailure, "%s is corrupt: height %d has the offsets %d to %d", l.offsets.Name(), height, start, end)
-	}
-	return int64(start), int(end - start), nil
+	return view.Extents[0].Offset, view.Extents[0].Size, nil
 }
 
 // Append durably adds the records from NextHeight. After an error the log is unchanged.

@@ -63,11 +63,11 @@ func (c *damagedChain) ReadBlock(height uint64, block *ledger.Block) error {
 	return err
 }
 
-func (c *damagedChain) ReadGroup(height uint64, groupIndex int, cursor uint64, group *groups.Group) error {
+func (c *damagedChain) ReadGroup(location groups.Location, group *groups.Group) error {
 	if c.isDamaged {
-		return apierror.New(apierror.StorageFailure, "block %d is unreadable", height)
+		return apierror.New(apierror.StorageFailure, "block %d is unreadable", location.Height)
 	}
-	return c.Chain.ReadGroup(height, groupIndex, cursor, group)
+	return c.Chain.ReadGroup(location, group)
 }
 
 func TestSourceIsUnreadyWhileARequestedBlockIsDamaged(t *testing.T) {

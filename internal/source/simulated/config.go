@@ -75,3 +75,8 @@ func checkRange[T cmp.Ordered](name string, value, lowest, highest T) error {
 	}
 	return fmt.Errorf("%s is %v; expected %v to %v", name, value, lowest, highest)
 }
+
+// EstimateSize returns the size of the initial blocks.
+func (c Config) EstimateSize() (blockCount, eventCount uint64) {
+	return c.BlockCount, uint64(float64(c.BlockCount) * c.EventsPerBlock)
+}

@@ -24,7 +24,7 @@ func decodeCursor(encoded uint64) cursor {
 }
 
 // AppendCursors implements groups.Reader.
-func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
+func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.GroupSize) ([]uint64, error) {
 	generator, generatedCount := c.startBlock(block.Height)
 	start := generator.random
 	var current cursor
@@ -33,7 +33,7 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, erro
 			current = cursor{drawCount: generator.random.countDrawsSince(start), txIndex: txIndex}
 			generator.drawTransaction()
 		}
-		if logIndex%treehash.GroupSize == 0 {
+		if logIndex&int(size-1) == 0 {
 			dst = append(dst, encodeCursor(current))
 		}
 		if logIndex < generatedCount {
@@ -45,7 +45,10 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, erro
 }
 
 // ReadGroup implements groups.Reader.
-func (c *Chain) ReadGroup(height uint64, groupIndex int, encodedCursor uint64, group *groups.Group) error {
-	group.Events = c.generateEvents(group.Events, height, groupIndex*treehash.GroupSize, treehash.GroupSize, decodeCursor(encodedCursor))
+func (c *Chain) ReadGroup(location groups.Location, group *groups.Group) error {
+	group.Events = c.generateEvents(group.Events, location.Height, location.FirstLogIndex, int(location.Size), decodeCursor(location.Cursor))
 	return nil
 }
+
+// EstimateSize returns the size of the chain's initial blocks.
+func (c *Chain) EstimateSize() (blockCount, eventCount uint64) { return c.config.EstimateSize() }

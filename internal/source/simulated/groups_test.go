@@ -28,7 +28,7 @@ func FuzzReadGroup(f *testing.F) {
 	f.Add(uint16(1), uint16(2), ^uint64(0))
 	f.Fuzz(func(t *testing.T, height, groupIndex uint16, cursor uint64) {
 		var group groups.Group
-		require.NoError(t, chain.ReadGroup(uint64(height), int(groupIndex), cursor, &group))
+		require.NoError(t, chain.ReadGroup(groups.Location{Height: uint64(height), FirstLogIndex: 8 * int(groupIndex), Size: 8, Cursor: cursor}, &group))
 		for i := range group.Events {
 			require.NoError(t, group.Events[i].Validate())
 		}

@@ -39,15 +39,15 @@ func NewChain(blockCount int) Chain {
 func (c Chain) Sync(context.Context) (uint64, bool, error) { return c.Head() + 1, false, nil }
 
 // AppendCursors implements groups.Reader. A group needs no cursor.
-func (c Chain) AppendCursors(dst []uint64, block *ledger.Block) ([]uint64, error) {
-	return append(dst, make([]uint64, treehash.CountGroups(len(block.Events)))...), nil
+func (c Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.GroupSize) ([]uint64, error) {
+	return append(dst, make([]uint64, size.CountGroups(len(block.Events)))...), nil
 }
 
 // ReadGroup implements groups.Reader.
-func (c Chain) ReadGroup(height uint64, groupIndex int, _ uint64, group *groups.Group) error {
+func (c Chain) ReadGroup(location groups.Location, group *groups.Group) error {
 	var block ledger.Block
-	err := c.ReadBlock(height, &block)
-	group.Events = block.Events[min(groupIndex*treehash.GroupSize, len(block.Events)):min((groupIndex+1)*treehash.GroupSize, len(block.Events))]
+	err := c.ReadBlock(location.Height, &block)
+	group.Events = block.Events[min(location.FirstLogIndex, len(block.Events)):min(location.FirstLogIndex+int(location.Size), len(block.Events))]
 	return err
 }
 
@@ -102,16 +102,18 @@ func RequireGroupsEqualBlock(t testing.TB, chain groups.Reader, height uint64, b
 	t.Helper()
 	var block ledger.Block
 	require.NoError(t, chain.ReadBlock(height, &block))
-	cursors, err := chain.AppendCursors(nil, &block)
-	require.NoError(t, err)
-	packed := block.AppendPrefix(nil)
-	for groupIndex, cursor := range cursors {
-		require.NoError(t, chain.ReadGroup(height, groupIndex, cursor, buffer))
-		for i := range buffer.Events {
-			packed = buffer.Events[i].AppendPacked(packed)
+	for _, size := range []treehash.GroupSize{4, 8} {
+		cursors, err := chain.AppendCursors(nil, &block, size)
+		require.NoError(t, err)
+		packed := block.AppendPrefix(nil)
+		for groupIndex, cursor := range cursors {
+			require.NoError(t, chain.ReadGroup(groups.Location{Height: height, FirstLogIndex: groupIndex * int(size), Size: size, Cursor: cursor}, buffer))
+			for i := range buffer.Events {
+				packed = buffer.Events[i].AppendPacked(packed)
+			}
 		}
+		require.Equal(t, block.AppendPacked(nil), packed, "height %d", height)
 	}
-	require.Equal(t, block.AppendPacked(nil), packed, "height %d", height)
 }
 
 // NewProver returns a prover of opened with a worker for each core.

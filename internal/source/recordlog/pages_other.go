@@ -4,3 +4,6 @@ package recordlog
 
 // PunchHole frees no disk space on this system.
 func (f *File) PunchHole(int64, int64) error { return nil }
+
+// isPageCached cannot tell on this system.
+func isPageCached([]byte) bool { return false }

@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"fmt"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,4 +16,11 @@ func (f *File) PunchHole(offset, endOffset int64) error {
 		return fmt.Errorf("punch a hole in %s: %w", f.Name(), err)
 	}
 	return nil
+}
+
+// isPageCached reports whether the first page of pages, which start at a page boundary of a mapping, is in the page cache.
+func isPageCached(pages []byte) bool {
+	var residency [1]byte
+	_, _, failure := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(unsafe.SliceData(pages))), 1, uintptr(unsafe.Pointer(&residency)))
+	return failure == 0 && residency[0]&1 == 1
 }

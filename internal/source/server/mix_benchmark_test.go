@@ -1,0 +1,173 @@
+package server
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// runningSource is the processes at BCR_BENCH_SOURCE_URLS, which serve a simulated chain with the seed of the presets.
+type runningSource struct {
+	urls       []string
+	httpClient *http.Client
+	services   []bcrv1connect.SourceServiceClient
+	chain      *simulated.Chain
+	// history is the whole chain under the transfer filter of the standard mix.
+	history claim.Scope
+	// wallets has the blocks of sampled wallets, longest first.
+	wallets []sampledWallet
+	random  *rand.Rand
+}
+
+type sampledWallet struct {
+	rank   int
+	blocks []index.HeightCount
+}
+
+func connectRunningSource(b *testing.B) *runningSource {
+	if os.Getenv("BCR_BENCH_SOURCE_URLS") == "" {
+		b.Skip("BCR_BENCH_SOURCE_URLS is not set")
+	}
+	s := &runningSource{urls: strings.Split(os.Getenv("BCR_BENCH_SOURCE_URLS"), ","), random: rand.New(rand.NewPCG(1, 2))}
+	var err error
+	s.httpClient, err = client.NewHTTPClient("")
+	require.NoError(b, err)
+	b.Cleanup(s.httpClient.CloseIdleConnections)
+	for _, url := range s.urls {
+		s.services = append(s.services, bcrv1connect.NewSourceServiceClient(s.httpClient, url, client.WithDefaults()))
+	}
+	config, err := simulated.GetPreset("medium")
+	require.NoError(b, err)
+	s.chain, err = simulated.New(config, nil)
+	require.NoError(b, err)
+	state, err := s.services[0].GetSource(b.Context(), &bcrv1.GetSourceRequest{})
+	require.NoError(b, err)
+	identity, _, err := ledger.SourceFromProto(state.GetSource())
+	require.NoError(b, err)
+	const roundedHeights = 100_000 // The chain grows between runs.
+	s.history = claim.Scope{SourceID: identity.ID, ThroughHeight: (state.GetHead().GetHeight()+1)/roundedHeights*roundedHeights - 1}
+	s.history.Filter, err = claim.NewFilter([]claim.Term{
+		{Contract: s.chain.Token(0), Topic0: simulated.TransferTopic, Slot: claim.Topic1},
+		{Contract: s.chain.Token(1), Topic0: simulated.TransferTopic, Slot: claim.Topic2},
+	})
+	require.NoError(b, err)
+	lister := remote.NewClient(s.httpClient, s.urls[0])
+	for rank := 4; rank < config.WalletCount/10; rank += 1 + rank/2000*rank/2000 {
+		scope := s.history
+		scope.Subject = new(s.chain.Wallet(rank))
+		blocks, err := lister.ListHeights(b.Context(), scope, index.Limit{EventCount: 4 * claim.MaxMembers})
+		require.NoError(b, err)
+		s.wallets = append(s.wallets, sampledWallet{rank, blocks})
+	}
+	slices.SortStableFunc(s.wallets, func(left, right sampledWallet) int { return len(right.blocks) - len(left.blocks) })
+	return s
+}
+
+// drawRequest returns a claim of about memberCount members. An empty one is of the built-in policy.
+func (s *runningSource) drawRequest(b *testing.B, memberCount int) *bcrv1.PrepareClaimRequest {
+	draft := claim.Claim{Scope: s.history}
+	if memberCount == 0 {
+		builtin, err := policy.Mainnet.GetBuiltin(policy.NeverLiquidated)
+		require.NoError(b, err)
+		draft.Filter, draft.Subject = builtin.Filter, new(s.chain.Wallet(s.random.IntN(s.chain.Config().WalletCount)))
+	} else {
+		wallet := s.wallets[s.random.IntN(sort.Search(len(s.wallets), func(i int) bool { return len(s.wallets[i].blocks) < memberCount }))]
+		blocks := wallet.blocks[s.random.IntN(len(wallet.blocks)-memberCount+1):]
+		draft.Subject, draft.FromHeight, draft.ThroughHeight = new(s.chain.Wallet(wallet.rank)), blocks[0].Height, blocks[0].Height
+		for count := 0; len(blocks) > 0 && count+int(blocks[0].Count) <= memberCount; blocks = blocks[1:] {
+			count, draft.ThroughHeight = count+int(blocks[0].Count), blocks[0].Height
+		}
+	}
+	return &bcrv1.PrepareClaimRequest{Claim: draft.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
+}
+
+// drawMemberCount spreads count claims evenly over the quantiles of the mix of workloads/standard.json.
+func drawMemberCount(claimIndex, count int) int {
+	switch quantile := (float64(claimIndex) + 0.5) / float64(count); {
+	case quantile < 0.7:
+		return 0
+	case quantile < 0.95:
+		return int(math.Pow(101, (quantile-0.7)/0.25))
+	case quantile < 0.995:
+		return int(100 * math.Pow(100, (quantile-0.95)/0.045))
+	default:
+		return claim.MaxMembers
+	}
+}
+
+func (s *runningSource) sumCPUSeconds(b *testing.B) (seconds float64) {
+	for _, url := range s.urls {
+		request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, url+"/metrics", nil)
+		require.NoError(b, err)
+		response, err := s.httpClient.Do(request)
+		require.NoError(b, err)
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(response.Body)
+		require.NoError(b, response.Body.Close())
+		require.NoError(b, err)
+		seconds += families["process_cpu_seconds_total"].GetMetric()[0].GetCounter().GetValue()
+	}
+	return seconds
+}
+
+// measureClaims sends b.N claims to the URLs in turn, and reports the CPU time of all the source's processes.
+func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCount func(claimIndex, count int) int) {
+	requests, latencies := make([]*bcrv1.PrepareClaimRequest, b.N), make([]time.Duration, b.N)
+	for claimIndex, requestIndex := range s.random.Perm(b.N) {
+		requests[requestIndex] = s.drawRequest(b, getMemberCount(claimIndex, b.N))
+	}
+	var startedCount, memberCount atomic.Int64
+	var callers sync.WaitGroup
+	startSeconds := s.sumCPUSeconds(b)
+	b.ResetTimer()
+	for range concurrency {
+		callers.Go(func() {
+			for i := int(startedCount.Add(1)) - 1; i < b.N; i = int(startedCount.Add(1)) - 1 {
+				start := time.Now()
+				response, err := s.services[i%len(s.services)].PrepareClaim(b.Context(), requests[i])
+				if latencies[i] = time.Since(start); !assert.NoError(b, err) {
+					return
+				}
+				memberCount.Add(int64(response.GetClaim().GetMemberCount()))
+			}
+		})
+	}
+	callers.Wait()
+	slices.Sort(latencies)
+	b.ReportMetric((s.sumCPUSeconds(b)-startSeconds)*1e6/float64(b.N), "source-cpu-µs/claim")
+	b.ReportMetric(float64(memberCount.Load())/float64(b.N), "members/claim")
+	b.ReportMetric(latencies[b.N/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(latencies[b.N*99/100].Seconds()*1e3, "p99-ms")
+}
+
+// BenchmarkRunningSource prepares claims through HTTP. Give it a count, such as -benchtime 20000x.
+func BenchmarkRunningSource(b *testing.B) {
+	const concurrency = 128
+	s := connectRunningSource(b)
+	b.Run("mix", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
+	b.Run("empty", func(b *testing.B) { s.measureClaims(b, concurrency, func(int, int) int { return 0 }) })
+	b.Run("large", func(b *testing.B) { s.measureClaims(b, 1, func(int, int) int { return claim.MaxMembers }) })
+}
