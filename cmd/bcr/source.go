@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/ballast"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
@@ -187,7 +188,9 @@ func newSourceServeCommand(dataDirectory *string) *cobra.Command {
 		Use:   "serve",
 		Short: "Follow the chain, serve its proofs and index, and relay its checkpoints to a registry",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return flags.serveSource(command, *dataDirectory) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return ballast.RunWithBallast(func() error { return flags.serveSource(command, *dataDirectory) })
+		},
 	}
 	flags.chain.bindFlags(command)
 	flags.connection.bindFlags(command)

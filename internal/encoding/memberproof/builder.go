@@ -2,6 +2,7 @@
 package memberproof
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -65,12 +66,28 @@ func (b *Builder) addMember(event *ledger.Event) {
 	b.leaves = append(b.leaves, merkle.HashLeaf(b.members[start:]))
 }
 
-// Append adds the members of other, whose blocks must follow those of b.
-func (b *Builder) Append(other *Builder) {
-	b.members = append(b.members, other.members...)
-	b.eventCounts = append(b.eventCounts, other.eventCounts...)
-	b.proofs = append(b.proofs, other.proofs...)
-	b.leaves = append(b.leaves, other.leaves...)
+// Append adds the members of others, whose blocks must follow those of b in order.
+func (b *Builder) Append(others ...*Builder) {
+	parts := make([]Part, 0, 1)
+	for _, other := range others {
+		parts = append(parts, other.GetPart())
+	}
+	b.Reserve(parts)
+	for _, part := range parts {
+		b.members = append(b.members, part.members...)
+		b.eventCounts = append(b.eventCounts, part.eventCounts...)
+		b.proofs = append(b.proofs, part.proofs...)
+		b.leaves = append(b.leaves, part.leaves...)
+	}
+}
+
+// Reserve allocates the memory for the members of parts at once. Growing by steps would copy megabytes several times.
+func (b *Builder) Reserve(parts []Part) {
+	var memberBytes, proofBytes, leafCount int
+	for _, part := range parts {
+		memberBytes, proofBytes, leafCount = memberBytes+len(part.members), proofBytes+len(part.proofs), leafCount+len(part.leaves)
+	}
+	b.members, b.proofs, b.leaves = slices.Grow(b.members, memberBytes), slices.Grow(b.proofs, proofBytes), slices.Grow(b.leaves, leafCount)
 }
 
 // MemberCount returns the number of members added.
@@ -84,7 +101,7 @@ func (b *Builder) ProvenMembers() claim.ProvenMembers {
 	if len(b.leaves) == 0 {
 		return nil
 	}
-	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(b.leaves))), b.members, b.eventCounts, b.proofs)
+	return b.encodeSections(uint32(len(b.leaves)), b.members)
 }
 
 // CompressedMembers is ProvenMembers in the compressed form, which v0.2.0 does not accept.
@@ -93,5 +110,10 @@ func (b *Builder) CompressedMembers() claim.ProvenMembers {
 		return nil
 	}
 	body := bodycodec.CompressMembers(b.members)
-	return slices.Concat(binary.BigEndian.AppendUint32(nil, bodycodec.CompressedFlag|uint32(len(body))), body, b.eventCounts, b.proofs)
+	return b.encodeSections(bodycodec.CompressedFlag|uint32(len(body)), body)
+}
+
+// encodeSections uses bytes.Join, which unlike slices.Concat does not clear its result first.
+func (b *Builder) encodeSections(prefix uint32, members []byte) claim.ProvenMembers {
+	return bytes.Join([][]byte{binary.BigEndian.AppendUint32(nil, prefix), members, b.eventCounts, b.proofs}, nil)
 }

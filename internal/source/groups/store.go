@@ -37,7 +37,7 @@ import (
 const BatchSize = 1 << 14
 
 const (
-	// formatFile holds a format. The tables of v0.3.0 and later releases without it have format 1.
+	// formatFile holds a format. A directory without it has format 1.
 	formatFile    = "format.json"
 	formatVersion = 2
 )

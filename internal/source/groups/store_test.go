@@ -27,6 +27,15 @@ import (
 type countingChain struct {
 	*simulated.Chain
 	readCount atomic.Int64
+	// isSizeUnknown selects the large groups.
+	isSizeUnknown bool
+}
+
+func (c *countingChain) EstimateSize() (blockCount, eventCount uint64) {
+	if c.isSizeUnknown {
+		return 0, 0
+	}
+	return c.Chain.EstimateSize()
 }
 
 func (c *countingChain) ReadBlock(height uint64, block *ledger.Block) error {
@@ -106,14 +115,54 @@ func (f *fixture) reopenSource(t *testing.T) {
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, "groups", name) }
 
-func TestProofsReadNoWholeBlock(t *testing.T) {
-	f := newFixture(t, 2000, 75)
+func (f *fixture) requireProofsFromTables(t *testing.T) {
 	for _, subject := range []*common.Address{nil, new(f.chain.Wallet(0)), new(f.chain.Wallet(50))} {
 		request := f.newRequest(t, subject)
 		f.chain.readCount.Store(0)
 		f.requireExpectedProof(t, request)
 		require.Zero(t, f.chain.readCount.Load())
 	}
+}
+
+func (f *fixture) getDataSize(t *testing.T) int64 {
+	info, err := os.Stat(f.getPath("data"))
+	require.NoError(t, err)
+	return info.Size()
+}
+
+func TestProofsReadNoWholeBlock(t *testing.T) {
+	f := newFixture(t, 2000, 75)
+	f.requireProofsFromTables(t)
+	smallGroupBytes := f.getDataSize(t)
+	require.InEpsilon(t, groups.EstimateBytes(2000, 2000*75), smallGroupBytes, 0.1)
+
+	f.chain.isSizeUnknown = true
+	f.reopenSource(t) // A store keeps its group size.
+	f.requireProofsFromTables(t)
+
+	require.NoError(t, os.RemoveAll(f.getPath("")))
+	f.reopenSource(t)
+	require.NoError(t, f.Build(t.Context(), sourcetest.IgnoreProgress))
+	f.requireProofsFromTables(t)
+	require.Less(t, f.getDataSize(t), smallGroupBytes*2/3)
+}
+
+// The files of format 1 are a record log without format.json.
+func TestTablesOfFormat1AreRebuilt(t *testing.T) {
+	f := newFixture(t, 200, 75)
+	require.NoError(t, os.Remove(f.getPath("format.json")))
+	f.reopenSource(t)
+	require.Zero(t, f.Groups.NextHeight())
+	f.requireExpectedProof(t, f.newRequest(t, nil))
+	require.NoError(t, f.Build(t.Context(), sourcetest.IgnoreProgress))
+	f.requireProofsFromTables(t)
+}
+
+func TestTablesOfAnotherChainAreDiscarded(t *testing.T) {
+	f, other := newFixture(t, 8, 75), newFixture(t, 8, 60)
+	sourcetest.CopyDirectory(t, f.getPath(""), other.getPath(""))
+	f.reopenSource(t)
+	require.Zero(t, f.Groups.NextHeight())
 }
 
 func TestNoCorruptByteChangesAProof(t *testing.T) {

@@ -96,6 +96,13 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCo
 }
 
 func (p *Prover) proveInParallel(ctx context.Context, members *memberproof.Builder, query *groups.Query, heights []index.HeightCount) error {
+	if len(heights) <= blocksPerTask {
+		if err := p.Workers.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer p.Workers.Release(1)
+		return p.Groups.ProveMembers(members, query, heights)
+	}
 	results := make([]*memberproof.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
 	group := p.startTasks(ctx, len(results), func(taskIndex int) error {
 		remaining := heights[taskIndex*blocksPerTask:]
@@ -105,8 +112,8 @@ func (p *Prover) proveInParallel(ctx context.Context, members *memberproof.Build
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	members.Append(results...)
 	for _, result := range results {
-		members.Append(result)
 		p.taskBuilders.Put(result)
 	}
 	return nil

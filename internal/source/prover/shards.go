@@ -72,6 +72,7 @@ func (p *Prover) proveOnShards(ctx context.Context, members *memberproof.Builder
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	members.Reserve(parts)
 	for _, block := range blocks {
 		shardIndex := selectShard(block)
 		if err := members.MoveBlock(&parts[shardIndex], block.Height, int(block.Count)); err != nil {

@@ -30,6 +30,7 @@ const (
 // Chain is an immutable simulated chain. It is safe for concurrent use.
 type Chain struct {
 	config                Config
+	mixedSeed             uint64
 	wallets, contracts    *zipf
 	liquidatedWalletCount int
 	// liquidationShare is the fraction of transactions that are liquidations.
@@ -44,6 +45,7 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 	}
 	chain := &Chain{
 		config:                config,
+		mixedSeed:             mixBits(config.Seed),
 		wallets:               newZipf(config.WalletCount, config.WalletSkew),
 		contracts:             newZipf(config.ContractCount/contractClassCount, contractSkew),
 		liquidatedWalletCount: int(config.LiquidatedWalletShare * float64(config.WalletCount)),
@@ -105,7 +107,7 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 
 // startBlock returns a generator at the first transaction of the block at height, and the number of events before the extra ones.
 func (c *Chain) startBlock(height uint64) (started generator, generatedCount int) {
-	started = generator{chain: c, random: newRandom(c.config.Seed, eventsDomain, height)}
+	started = generator{chain: c, random: newRandom(c.mixedSeed, eventsDomain, height)}
 	generatedCount = started.drawEventCount()
 	return started, generatedCount
 }
@@ -129,12 +131,12 @@ func (c *Chain) generateEvents(events []ledger.Event, height uint64, firstLogInd
 }
 
 func (c *Chain) deriveAddress(address *common.Address, domain domain, rank int) {
-	random := newRandom(c.config.Seed, domain, uint64(rank))
+	random := newRandom(c.mixedSeed, domain, uint64(rank))
 	random.fillAddress(address)
 }
 
 func (c *Chain) deriveHash(hash *common.Hash, domain domain, index uint64) {
-	random := newRandom(c.config.Seed, domain, index)
+	random := newRandom(c.mixedSeed, domain, index)
 	random.fillHash(hash)
 }
 

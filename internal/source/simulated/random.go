@@ -30,8 +30,9 @@ const (
 // and creating one costs a few multiplications.
 type random uint64
 
-func newRandom(seed uint64, domain domain, index uint64) random {
-	return random(mixBits(mixBits(seed) ^ uint64(domain)<<56 ^ index))
+// newRandom takes the result of mixBits for the chain's seed.
+func newRandom(mixedSeed uint64, domain domain, index uint64) random {
+	return random(mixBits(mixedSeed ^ uint64(domain)<<56 ^ index))
 }
 
 func mixBits(value uint64) uint64 {
