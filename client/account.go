@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/rand"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,9 +20,6 @@ import (
 // requestLifetime is how long, on the challenge clock, a signed request can be applied.
 const requestLifetime = 10 * time.Minute
 
-// registryCacheTime is how long an Account reuses an answer to GetRegistry.
-const registryCacheTime = time.Second
-
 // Account signs and sends the requests of one key. After an unknown outcome its methods resend the same
 // request until the outcome is known or ctx ends, because a new call would sign a second request. They also
 // return OutcomeUnknown if a resend gets FailedPrecondition, as it does from a proxy that refuses it, or WrongEpoch.
@@ -31,38 +27,22 @@ type Account struct {
 	client  *Client
 	key     *ecdsa.PrivateKey
 	address common.Address
-	recent  atomic.Pointer[recentRegistry]
-}
-
-type recentRegistry struct {
-	response *bcrv1.GetRegistryResponse
-	expiry   time.Time
+	// formattedAddress is address in a request.
+	formattedAddress string
 }
 
 // NewAccount returns the account of key.
 func NewAccount(client *Client, key *ecdsa.PrivateKey) *Account {
-	return &Account{client: client, key: key, address: crypto.PubkeyToAddress(key.PublicKey)}
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	return &Account{client: client, key: key, address: address, formattedAddress: hexfield.FormatAddress(address)}
 }
 
 // Address returns the account's Ethereum address.
 func (a *Account) Address() common.Address { return a.address }
 
-// getRegistry returns a recent answer to GetRegistry if its checkpoint reaches minHeight, and otherwise a new one.
-func (a *Account) getRegistry(ctx context.Context, minHeight uint64) (*bcrv1.GetRegistryResponse, error) {
-	if recent := a.recent.Load(); recent != nil && time.Now().Before(recent.expiry) && recent.response.GetCheckpoint().GetHeight() >= minHeight {
-		return recent.response, nil
-	}
-	expiry := time.Now().Add(registryCacheTime)
-	response, err := a.client.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
-	if err == nil && response.GetCheckpoint() != nil && !response.GetFrozen() {
-		a.recent.Store(&recentRegistry{response, expiry})
-	}
-	return response, err
-}
-
 // Transfer moves amount to recipient.
 func (a *Account) Transfer(ctx context.Context, recipient common.Address, amount uint64) (*bcrv1.SubmitTransferResponse, error) {
-	authorization, err := a.newAuthorization(ctx)
+	authorization, err := a.newAuthorization(ctx, signingContext{})
 	if err != nil {
 		return nil, err
 	}
@@ -77,18 +57,20 @@ func (a *Account) Transfer(ctx context.Context, recipient common.Address, amount
 	})
 }
 
-func (a *Account) newAuthorization(ctx context.Context) (claim.Authorization, error) {
-	registry, err := a.getRegistry(ctx, 0)
-	if err != nil {
-		return claim.Authorization{}, err
+// newAuthorization takes the epoch and the clock from signing if that is recent.
+func (a *Account) newAuthorization(ctx context.Context, signing signingContext) (_ claim.Authorization, err error) {
+	if !signing.isRecent() {
+		if signing, err = a.client.getSigningContext(ctx); err != nil {
+			return claim.Authorization{}, err
+		}
 	}
 	authorization := claim.Authorization{
 		Account:       a.Address(),
-		RegistryEpoch: registry.GetRegistryEpoch(),
-		ExpiryClockMs: registry.GetClockMs() + uint64(requestLifetime.Milliseconds()),
+		RegistryEpoch: signing.GetRegistryEpoch(),
+		ExpiryClockMs: signing.GetClockMs() + uint64(requestLifetime.Milliseconds()),
 	}
 	rand.Read(authorization.Salt[:])
-	authorization.RegistryID, err = hexfield.ParseHash("registry_id", registry.GetRegistryId())
+	authorization.RegistryID, err = hexfield.ParseHash("registry_id", signing.GetRegistryId())
 	return authorization, err
 }
 

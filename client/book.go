@@ -33,7 +33,7 @@ func (a *Account) ClaimBook(
 	source = &SourceSet{sources: AsSourceSet(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
 	window := parallel.NewWindow(minBookSlotCount, bookWorkerCount)
-	maxGapsDuration := a.client.config.AttemptTimeout / 4 // The window can double before a slow call ends.
+	maxPlanDuration := a.client.config.AttemptTimeout / 4 // The window can double before a slow call ends.
 	// A failure does not cancel the claims in flight, whose outcome would then be unknown.
 	group, untilFailure := errgroup.WithContext(ctx)
 	for workerIndex := range min(bookWorkerCount, len(wallets)) {
@@ -42,7 +42,7 @@ func (a *Account) ClaimBook(
 			ctx = WithFirstReplica(ctx, workerIndex%len(a.client.config.ReplicaURLs))
 		}
 		group.Go(func() error {
-			for history.gapsDuration = new(time.Duration); window.AcquireSlot(untilFailure); {
+			for history.planDuration = new(time.Duration); window.AcquireSlot(untilFailure); {
 				index := int(startedCount.Add(1)) - 1
 				if index >= len(wallets) {
 					window.ReleaseSlot(false)
@@ -53,7 +53,7 @@ func (a *Account) ClaimBook(
 				if err := report(history.Wallet, seals, err); err != nil {
 					return err
 				}
-				window.ReleaseSlot(*history.gapsDuration > maxGapsDuration)
+				window.ReleaseSlot(*history.planDuration > maxPlanDuration)
 			}
 			return ctx.Err()
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
@@ -18,13 +19,13 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// newSharedUplink delays each GetGaps by uploadTime for each one in progress, and records the longest delay. A call that times
+// newSharedUplink delays each PlanClaims by uploadTime for each one in progress, and records the longest delay. A call that times
 // out has used the link as well.
 func newSharedUplink(uploadTime time.Duration, maxDelay *atomic.Int64) connect.UnaryInterceptorFunc {
 	var callCount atomic.Int64
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			if _, isGaps := request.Any().(*bcrv1.GetGapsRequest); !isGaps {
+			if _, isPlan := request.Any().(*bcrv1.PlanClaimsRequest); !isPlan {
 				return next(ctx, request)
 			}
 			delay := time.Duration(callCount.Add(1)) * uploadTime
@@ -33,7 +34,7 @@ func newSharedUplink(uploadTime time.Duration, maxDelay *atomic.Int64) connect.U
 			if err := wait.Sleep(ctx, delay); err != nil {
 				return nil, connect.NewError(connect.CodeDeadlineExceeded, err)
 			}
-			return connect.NewResponse(new(bcrv1.GetGapsResponse)), nil
+			return connect.NewResponse(&bcrv1.PlanClaimsResponse{Context: &bcrv1.SigningContext{SourceId: common.Hash{}.Hex(), Limits: claim.DefaultLimits().ToProto()}}), nil
 		}
 	}
 }

@@ -115,8 +115,7 @@ func TestClaimHistoryMergesGaps(t *testing.T) {
 	t.Run("except across events that would make an empty claim false", func(t *testing.T) {
 		history, middle := f.fragmentHistory(t, common.Address{3}, 1)
 		history.MayOmitProvenEvents = true
-		require.Equal(t, []uint64{middle - 3, middle - 3, middle - 1, middle - 1, middle + 1, middle + 1, middle + 3, middle + 3},
-			f.claimHistory(t, omittingSource{}, history))
+		require.Equal(t, []uint64{middle - 3, middle - 1, middle + 1, middle + 3}, f.claimHistory(t, omittingSource{}, history))
 	})
 }
 
@@ -288,18 +287,17 @@ func TestClaimHistoryDefersNoRenewalForAClaimThatIsTooLate(t *testing.T) {
 	firstHeight := f.waitForHead(t, 1)
 	history := client.History{Wallet: common.Address{1}, Filter: f.filter, WindowMs: 6 * hourMs, ThroughHeight: &firstHeight, MaxAgeMs: 4 * hourMs}
 	f.claimHistory(t, f.source, history)
+	headHeight := f.waitForHead(t, firstHeight+1)
+	timely := client.History{Wallet: history.Wallet, Filter: f.filter, ThroughHeight: &headHeight, MaxAgeMs: 8 * hourMs, DefersRenewal: true}
+	_, err := f.account.ClaimHistory(t.Context(), f.source, timely)
+	require.ErrorIs(t, err, client.ErrRenewalDeferred)
+
 	history.WindowMs = 0
 	seals, err := f.account.ClaimHistory(t.Context(), f.source, history)
 	require.NoError(t, err)
 	_, err = f.registry.WaitForSettlement(t.Context(), seals[0].GetClaimId())
 	require.NoError(t, err)
-
-	headHeight := f.waitForHead(t, firstHeight+1)
 	history.ThroughHeight, history.DefersRenewal = &headHeight, true
-	timely := history
-	timely.MaxAgeMs = 8 * hourMs
-	_, err = f.account.ClaimHistory(t.Context(), f.source, timely)
-	require.ErrorIs(t, err, client.ErrRenewalDeferred)
 	require.Equal(t, []uint64{firstHeight + 1, headHeight}, f.claimHistory(t, f.source, history))
 }
 
@@ -368,22 +366,7 @@ func TestClaimHistoryCoversTheMergedGapsAroundAnOpenClaim(t *testing.T) {
 	require.Equal(t, []uint64{0, 60}, f.claimHistory(t, f.source, history))
 }
 
-// The second claim becomes final after 6 h at the earliest, 2 h after CLEAN has lapsed. See journal/bug-long-window-book-lapses.md.
-func TestKnownIssueRenewalIsDeferredUntilTooLateForMaxAge(t *testing.T) {
-	t.Parallel()
-	f := startBorrowerFixture(t, 0)
-	const hourMs = 3_600_000
-	firstHeight := f.waitForHead(t, 1)
-	history := client.History{Wallet: common.Address{1}, Filter: f.filter, WindowMs: 3 * hourMs, ThroughHeight: &firstHeight, MaxAgeMs: 4 * hourMs}
-	f.claimHistory(t, f.source, history)
-
-	history.ThroughHeight, history.DefersRenewal = new(f.waitForHead(t, firstHeight+1)), true
-	_, err := f.account.ClaimHistory(t.Context(), f.source, history)
-	require.ErrorIs(t, err, client.ErrRenewalDeferred, "the issue is fixed: remove its row from the README")
-}
-
-// Expected to fail: a late claim should be replaced if the series after it is over max_age behind. The test passes while nothing is sealed.
-func TestKnownIssueLateClaimBeforeStalledSeriesIsNotReplaced(t *testing.T) {
+func TestLateClaimBeforeAStalledSeriesIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := startBorrowerFixture(t, 1)
 	f.waitForFinalSeries(t)
@@ -397,13 +380,10 @@ func TestKnownIssueLateClaimBeforeStalledSeriesIsNotReplaced(t *testing.T) {
 	history.WindowMs, history.MaxAgeMs, history.DefersRenewal = 0, series.GetWindowMs()+2000, true
 	time.Sleep(time.Duration(history.MaxAgeMs)*time.Millisecond + time.Second)
 	history.ThroughHeight = new(f.waitForHead(t, 0))
-	seals, err := f.account.ClaimHistory(t.Context(), f.source, history)
-	require.ErrorIs(t, err, client.ErrRenewalDeferred)
-	require.Empty(t, seals)
+	require.Equal(t, []uint64{0, *history.ThroughHeight}, f.claimHistory(t, f.source, history))
 }
 
-// Expected to fail: an open claim on heights that a final one covers should defer no renewal. The test passes while it does.
-func TestKnownIssueRedundantOpenClaimDefersRenewal(t *testing.T) {
+func TestRedundantOpenClaimDefersNoRenewal(t *testing.T) {
 	t.Parallel()
 	f := startBorrowerFixture(t, 0)
 	wallet, finalHeight := common.Address{1}, f.waitForHead(t, 10)
@@ -414,6 +394,5 @@ func TestKnownIssueRedundantOpenClaimDefersRenewal(t *testing.T) {
 	f.finalizeClaim(t, wallet, 0, sealHeight+1)
 
 	history := client.History{Wallet: wallet, Filter: f.filter, ThroughHeight: new(f.waitForHead(t, sealHeight+2)), DefersRenewal: true}
-	_, err := f.account.ClaimHistory(t.Context(), f.source, history)
-	require.ErrorIs(t, err, client.ErrRenewalDeferred)
+	require.Equal(t, []uint64{sealHeight + 2, *history.ThroughHeight}, f.claimHistory(t, f.source, history))
 }

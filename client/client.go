@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,7 +74,7 @@ type Config struct {
 // OutcomeUnknown may have been applied: resend the same request. With any other reason it was not applied.
 // For streams use FollowVerdicts, FollowDecisions and FollowSweep, which resume after a failure.
 //
-// Concurrent small calls of SubmitClaim, GetVerdict, GetGaps and GetRegistry share HTTP requests, which delays one by at
+// Concurrent small calls of the methods that Multiplex accepts share HTTP requests, which delays one by at
 // most 4 ms. Each keeps its own result, timeout and retries.
 type Client struct {
 	bcrv1connect.RegistryServiceClient
@@ -81,6 +82,8 @@ type Client struct {
 	gateways *gatewaySet
 	replicas *replicaSet
 	uploads  uploadQueue
+	// signing is the latest result of getSigningContext, or nil.
+	signing atomic.Pointer[signingContext]
 }
 
 // New returns a client. It connects on first use.

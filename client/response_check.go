@@ -45,6 +45,10 @@ func checkResponse(request, response any) error {
 		}
 	case *bcrv1.GetHistoryResponse:
 		return checkTotalCount("events", len(message.GetEvents()), message.GetEventCount()+message.GetUncountedEventCount())
+	case *bcrv1.PlanClaimsResponse:
+		if message.GetContext() == nil {
+			return newMissingFieldError("context")
+		}
 	case *bcrv1.ListRequiredMembersResponse:
 		if message.EventCount == nil {
 			return newMissingFieldError("event_count")

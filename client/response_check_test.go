@@ -52,6 +52,9 @@ func TestTruncatedResponseFailsOver(t *testing.T) {
 		"ListRequiredMembers": {newRequiredMembers(1, 2), 0, func(ctx context.Context, c *client.Client) (proto.Message, error) {
 			return c.ListRequiredMembers(ctx, &bcrv1.ListRequiredMembersRequest{})
 		}},
+		"PlanClaims": {&bcrv1.PlanClaimsResponse{Ranges: []*bcrv1.PlannedRange{{}, {}}, Context: &bcrv1.SigningContext{}}, 0, func(ctx context.Context, c *client.Client) (proto.Message, error) {
+			return c.PlanClaims(ctx, &bcrv1.PlanClaimsRequest{})
+		}},
 		"ListMembers": {&bcrv1.ListMembersResponse{Members: []*bcrv1.Event{{}, {}}, MemberCount: 2}, 1, func(ctx context.Context, c *client.Client) (proto.Message, error) {
 			return c.ListMembers(ctx, &bcrv1.ListMembersRequest{})
 		}},

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -13,8 +12,8 @@ import (
 type submission struct {
 	statement     claim.Claim
 	provenMembers claim.ProvenMembers
-	// registry is the state in which the members were counted.
-	registry            *bcrv1.GetRegistryResponse
+	// signing is the state in which the members were counted.
+	signing             signingContext
 	mayOmitProvenEvents bool
 	firstUnseenSequence uint64
 }
@@ -22,20 +21,20 @@ type submission struct {
 // SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed. The caller vouches for its
 // members. It fails with FailedPrecondition if an unfreeze, which may replace the claimed blocks, precedes the seal.
 func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, provenMembers []byte) (*bcrv1.SubmitClaimResponse, error) {
-	registry, err := a.getRegistry(ctx, 0)
+	signing, err := a.client.getSigningContext(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return a.signAndSeal(ctx, submission{statement: statement, provenMembers: provenMembers, registry: registry, mayOmitProvenEvents: true})
+	return a.signAndSeal(ctx, submission{statement: statement, provenMembers: provenMembers, signing: signing, mayOmitProvenEvents: true})
 }
 
 func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.SubmitClaimResponse, error) {
 	var err error
-	if prepared.statement.Authorization, err = a.newAuthorization(ctx); err != nil {
+	if prepared.statement.Authorization, err = a.newAuthorization(ctx, prepared.signing); err != nil {
 		return nil, err
 	}
 	// A restore can reuse an attestor epoch for other blocks.
-	if preparedEpoch, epoch := prepared.registry.GetRegistryEpoch(), prepared.statement.RegistryEpoch; preparedEpoch != epoch {
+	if preparedEpoch, epoch := prepared.signing.GetRegistryEpoch(), prepared.statement.RegistryEpoch; preparedEpoch != epoch {
 		return nil, apierror.New(apierror.WrongEpoch,
 			"the claim was prepared in registry epoch %d, and a restore has begun epoch %d: prepare it again", preparedEpoch, epoch)
 	}
@@ -56,8 +55,8 @@ func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.
 
 // submitUnlessUnfrozen binds the claim to an attestor epoch. It follows a rotation, which replaces no block, but no unfreeze.
 func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission, signature string) (*bcrv1.SubmitClaimResponse, error) {
-	preparedEpoch := prepared.registry.GetSource().GetAttestors().GetEpoch()
-	for checkpointEpoch := cmp.Or(prepared.registry.GetCheckpoint().GetAttestorEpoch(), preparedEpoch); ; {
+	preparedEpoch := prepared.signing.GetAttestorEpoch()
+	for checkpointEpoch := prepared.signing.GetCheckpointEpoch(); ; {
 		seal, refusal := c.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
 			Claim: prepared.statement.ToEncodedProto(), Signature: signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
 			FirstUnseenSequence: prepared.firstUnseenSequence,

@@ -30,6 +30,7 @@ type submitFlags struct {
 	throughHeight uint64
 	bond          uint64
 	window        time.Duration
+	maxAge        time.Duration
 	isEmpty       bool
 	shouldWait    bool
 }
@@ -55,6 +56,8 @@ becomes several claims, each with its own bond. Run the command again to renew t
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "last `height` to cover (default: the attested head)")
 	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's minimum, or the registry's for the claim's size)")
 	command.Flags().DurationVar(&flags.window, "window", 0, "`duration` of the challenge window (default: the policy's or the registry's minimum)")
+	command.Flags().DurationVar(&flags.maxAge, "max-age", 0, "`duration` for which your lender accepts final coverage (default: the policy's, or 24h)")
+	command.MarkFlagsMutuallyExclusive("max-age", "through-height")
 	command.Flags().BoolVar(&flags.isEmpty, "empty", false, "claim that there is no event without consulting a source or series; if there is one, the bond is lost")
 	command.Flags().BoolVar(&flags.shouldWait, "wait", false, "wait until the claims are settled; exit 2 unless all are FINAL")
 	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets to claim for; repeat the command to resume")
@@ -84,7 +87,10 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 	if err != nil {
 		return err
 	}
-	throughHeight, err := registry.FindThroughHeight(command.Context(), history, state)
+	throughHeight, err := registry.FindThroughHeight(command.Context(), history)
+	if apierror.ReasonOf(err) == apierror.WindowOutOfRange {
+		return fmt.Errorf("%w; if your lender accepts older coverage, pass its --max-age", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -143,10 +149,10 @@ func waitForCoveringClaims(ctx context.Context, registry *client.Client, account
 // waitForSeries returns once the series claims that cover history are no longer open.
 func waitForSeries(ctx context.Context, registry *client.Client, history client.History, state *bcrv1.GetRegistryResponse) error {
 	request := &bcrv1.GetVerdictRequest{Wallet: history.Wallet.Hex(), Policy: &bcrv1.Policy{
-		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), MinBond: history.MinBond, MinWindowMs: history.MinWindowMs,
-		AllowNonstandard: true,
-		FirstHeight:      max(history.FirstHeight, state.GetSource().GetFirstHeight()),
-		Target:           &bcrv1.Policy_ThroughHeight{ThroughHeight: *history.ThroughHeight},
+		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), AllowNonstandard: true,
+		MinBond: cmp.Or(history.Bond, history.MinBond), MinWindowMs: cmp.Or(history.WindowMs, history.MinWindowMs),
+		FirstHeight: max(history.FirstHeight, state.GetSource().GetFirstHeight()),
+		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: *history.ThroughHeight},
 	}}
 	for backoff := (wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
 		response, err := registry.GetVerdict(ctx, request)
@@ -177,26 +183,19 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		IgnoresSeries:       f.isEmpty,
 	}
 	overrideIfSet(command, "through-height", &history.ThroughHeight, &f.throughHeight)
+	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge)
 	if history.ThroughHeight == nil { // Coverage through a fixed height has no maximum age.
 		history.MaxAgeMs = uint64(lenderPolicy.MaxAge.Milliseconds())
 	}
-	history.MaxLagMs = getMaxSeriesLagMs(lenderPolicy.MaxLag, lenderPolicy.MaxAge)
+	if lenderPolicy.MaxLag != policy.MaxLagOff {
+		history.MaxLagMs = uint64(lenderPolicy.MaxLag.Milliseconds())
+	}
 	overrideIfSet(command, "bond", &history.Bond, f.bond)
-	overrideIfSet(command, "bond", &history.MinBond, f.bond)
 	overrideIfSet(command, "window", &history.WindowMs, uint64(f.window.Milliseconds()))
-	overrideIfSet(command, "window", &history.MinWindowMs, history.WindowMs)
 	bond, windowMs := max(history.MinBond, limits.MinBond), max(history.MinWindowMs, limits.MinWindowMs)
 	overrideIfSet(command, "bond", &bond, history.Bond)
 	overrideIfSet(command, "window", &windowMs, history.WindowMs)
 	return history, cmp.Or(err, limits.Check(bond, windowMs))
-}
-
-// getMaxSeriesLagMs returns the History.MaxLagMs of a policy. A series without a keeper must not let the coverage exceed maxAge.
-func getMaxSeriesLagMs(maxLag, maxAge time.Duration) uint64 {
-	if maxLag == 0 || maxLag == policy.MaxLagOff {
-		maxLag = policy.DefaultMaxLag
-	}
-	return uint64(max(min(maxLag, cmp.Or(maxAge, policy.DefaultMaxAge)/2).Milliseconds(), 1))
 }
 
 func (f *submitFlags) reportClaims(command *cobra.Command, registry *client.Client, claimIDs []string) error {

@@ -18,18 +18,18 @@ import (
 func TestSubmitReplacesItsOwnLateClaimOnce(t *testing.T) {
 	t.Parallel()
 	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}})
-	claimsFirstHeight := func(window string) bool {
+	claimsFirstHeight := func(window, maxAge string) bool {
 		output, err := runBinary(t.Context(), devnettest.BuildBinary(t), devnettest.ListClientVariables(cluster),
-			"claim", "submit", "--json", "--wallet", common.Address{1}.Hex(), "--first-height=1", "--window", window)
+			"claim", "submit", "--json", "--wallet", common.Address{1}.Hex(), "--first-height=1", "--window", window, "--max-age", maxAge)
 		require.NoError(t, err, output)
 		report := new(cliv1.SubmissionReport)
 		_, fields, _ := strings.Cut(output, "{")
 		require.NoError(t, protojson.Unmarshal([]byte("{"+fields), report), output)
 		return len(report.GetClaims()) > 0 && report.GetClaims()[0].GetClaim().GetScope().GetFromHeight() == 1
 	}
-	require.True(t, claimsFirstHeight("48h"))
-	require.False(t, claimsFirstHeight("48h"))
-	require.Equal(t, []bool{true, false}, []bool{claimsFirstHeight("1h"), claimsFirstHeight("1h")})
+	require.True(t, claimsFirstHeight("48h", "7d"))
+	require.False(t, claimsFirstHeight("48h", "7d"))
+	require.Equal(t, []bool{true, false}, []bool{claimsFirstHeight("1h", "24h"), claimsFirstHeight("1h", "24h")})
 }
 
 func TestRepeatedSubmitDoesNotWaitForReplacedClaim(t *testing.T) {

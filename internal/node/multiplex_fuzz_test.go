@@ -73,7 +73,7 @@ func TestNoMultiplexedCallPanics(t *testing.T) {
 		policy := &bcrv1.Policy{Filter: testFilter.ToProto(), AllowNonstandard: true}
 		for _, valid := range []proto.Message{
 			submission, &bcrv1.GetVerdictRequest{Wallet: wallet, Policy: policy}, &bcrv1.GetGapsRequest{Wallet: wallet, Policy: policy}, &bcrv1.GetRegistryRequest{},
-			&bcrv1.ListRequiredMembersRequest{Scope: submission.GetClaim().GetScope()},
+			&bcrv1.ListRequiredMembersRequest{Scope: submission.GetClaim().GetScope()}, &bcrv1.PlanClaimsRequest{Wallet: wallet, Account: wallet, Policy: policy},
 		} {
 			method, successCount := strings.TrimSuffix(string(proto.MessageName(valid).Name()), "Request"), 0
 			for range requestCount {

@@ -167,9 +167,11 @@ for (const policy of ["never-liquidated", "borrows"]) {
     await page.reload();
     await waitForTextInView(page, /59 min ([0-4]?\d|5[0-7]) s left/);
     await saveScreenshot(page, `borrower pending ${policy}`);
-    await page.getByLabel("Bond").fill("2000");
     await clickButton(page, "Review");
     await waitForTextInView(page, "No new claim");
+    await page.getByLabel("Bond").fill("2000"); // The open claim does not meet that bond.
+    await clickButton(page, "Review");
+    await waitForTextInView(page, "Sign and submit");
     assert.equal(listClaims().length, 1);
   });
 }

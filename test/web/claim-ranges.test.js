@@ -119,7 +119,7 @@ test("a plan leaves the newest blocks to the series if they are exactly the 16th
   const target = { case: "throughHeight", value: checkpoint.height };
   const { ranges } = await client.registry.getGaps({ wallet, account: wallet, policy: { ...policy, target } });
   assert.deepEqual([ranges.length, ranges[15].throughHeight], [16, checkpoint.height]);
-  const { claims } = await account.planClaims(source, { policy: { ...policy, maxAgeMs: 10n ** 13n } });
+  const { claims } = await account.planClaims(source, { policy: { ...policy, maxAgeMs: 10n ** 13n, maxLagMs: 3_600_000n } });
   assert.deepEqual(
     claims.map(({ scope }) => [scope.fromHeight, scope.throughHeight]),
     [[0n, series[0].definition.firstHeight - 1n]],
@@ -137,15 +137,18 @@ test("a plan covers the ranges that GetGaps has merged around an open claim of t
   claimSingleBlocks(wallet, heights);
   await sealOpenClaim(account, policy, 50n, 60n);
   const plan = await account.planClaims(source, { policy });
-  assert.deepEqual([listFromHeights(plan), plan.claims[0].scope.throughHeight], [[0n, 61n], 49n]);
-  assert.equal((await account.submitPlan(plan)).length, 2);
+  assert.deepEqual(listFromHeights(plan), [0n]);
+  assert.equal((await account.submitPlan(plan)).length, 1);
+  assert.deepEqual((await account.planClaims(source, { policy })).claims, []);
 });
 
-// Expected to fail: the plan should have the heights from 0 and from 21. The test passes while it has neither.
-test("TestKnownIssuePlanOmitsGapAroundWeakerOpenClaim", async () => {
+test("a plan covers the heights around an open claim with a smaller bond", async () => {
   const account = createFundedAccount();
   await sealOpenClaim(account, policy, 5n, 20n);
-  assert.deepEqual(listFromHeights(await account.planClaims(source, { policy, bond: 1000n })), []);
+  const plan = await account.planClaims(source, { policy, bond: 1000n });
+  assert.deepEqual(listFromHeights(plan), [0n]);
+  assert.equal((await account.submitPlan(plan)).length, 1);
+  assert.deepEqual((await account.planClaims(source, { policy, bond: 1000n })).claims, []);
 });
 
 test("a gap between two open claims is not one of the newest blocks", async () => {
@@ -155,14 +158,11 @@ test("a gap between two open claims is not one of the newest blocks", async () =
   const [prepared] = plan.claims;
   for (const heights of [{ throughHeight: 10n }, { fromHeight: 20n }])
     await account.submitPlan({ ...plan, claims: [{ ...prepared, scope: { ...prepared.scope, ...heights } }] });
-  // No new block may open a gap after the second claim, so the plan gets a registry that stays at its last height.
-  const state = await client.registry.getRegistry({});
-  const pinned = new Client(cluster);
-  pinned.registry.getRegistry = async () => ({
-    ...state,
-    checkpoint: { ...state.checkpoint, height: prepared.scope.throughHeight },
-  });
-  assert.deepEqual(listFromHeights(await new Account(pinned, account.signer).planClaims(source, { policy: borrows })), [11n]);
+  const { claims } = await account.planClaims(source, { policy: borrows });
+  assert.deepEqual(
+    claims.map(({ scope }) => [scope.fromHeight, scope.throughHeight]),
+    [[11n, 19n]],
+  );
 });
 
 test("final claims within the blocks after an open claim cost no second bond", async () => {
@@ -206,8 +206,9 @@ test("the gaps on both sides of an open claim of the account are sealed", async 
   const scope = { ...claims[0].scope, fromHeight: 5n, throughHeight: 5n };
   await account.submitPlan({ terms, claims: [{ ...claims[0], scope }] });
   const plan = await account.planClaims(source, { policy });
-  assert.deepEqual(listFromHeights(plan), [0n, 6n]);
-  assert.equal((await account.submitPlan(plan)).length, 2);
+  assert.deepEqual(listFromHeights(plan), [0n]);
+  assert.equal((await account.submitPlan(plan)).length, 1);
+  assert.deepEqual((await account.planClaims(source, { policy })).claims, []);
 });
 
 test("raised limits apply only to new claims", async () => {

@@ -142,10 +142,12 @@ test("a plan replaces, once, an open claim of the account that becomes final too
   const account = new Account(client, signer);
   const planClaims = (windowMs, bond) => account.planClaims(source, { policy: policyWithoutSeries, windowMs, bond });
   const hourMs = 3_600_000n;
-  assert.equal((await account.submitPlan(await planClaims(48n * hourMs, 500n))).length, 1);
+  await assert.rejects(planClaims(48n * hourMs, 500n), { reason: Reason.WINDOW_OUT_OF_RANGE, message: /that counts is 23h/ });
+  const lenientRequest = { policy: { ...policyWithoutSeries, maxAgeMs: 96n * hourMs }, windowMs: 48n * hourMs, bond: 500n };
+  assert.equal((await account.submitPlan(await account.planClaims(source, lenientRequest))).length, 1);
   const getHeadHeight = async () => (await client.registry.getRegistry({})).checkpoint.height;
   for (const claimedHeight = await getHeadHeight(); (await getHeadHeight()) === claimedHeight;) await sleep(100);
-  assert.deepEqual((await planClaims(48n * hourMs, 500n)).claims, []);
+  assert.deepEqual((await account.planClaims(source, lenientRequest)).claims, []);
   assert.equal((await planClaims(hourMs, 500n)).claims[0]?.scope.fromHeight, 0n);
 
   const plan = await planClaims(hourMs, 1000n);

@@ -1,5 +1,5 @@
 import { create } from "@bufbuild/protobuf";
-import { createClient } from "@connectrpc/connect";
+import { type CallOptions, createClient } from "@connectrpc/connect";
 import { bytesToHex, type Hex, hashTypedData } from "viem";
 import type { Client } from "./client.js";
 import { buildTypedData, type TypedData } from "./eip712.js";
@@ -8,6 +8,7 @@ import { type FailoverOptions, FailoverTransport, type RetryOptions, sendUntilKn
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import {
   type GetRegistryResponse,
+  type SigningContext,
   type SubmitClaimRequest,
   SubmitClaimRequestSchema,
   type SubmitClaimResponse,
@@ -15,27 +16,26 @@ import {
 } from "./generated/bcr/v1/registry_pb.js";
 import { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Authorization, AuthorizationSchema, type Claim, ClaimSchema, type Scope } from "./generated/bcr/v1/types_pb.js";
-import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
 import { decodeMembers } from "./members.js";
 import {
   type ClaimPlan,
+  type ClaimRequest,
   type ClaimTerms,
   checkProvenEvents,
-  describeOmission,
-  findGaps,
   getCoverageMinimums,
+  getMaxAgeMs,
   isScopeUnclaimed,
   type PreparedClaim,
   prepareClaims,
   prepareWithFallbacks,
+  requestPlan,
   resolveCoverageMinimums,
   resolveTerms,
   type Source,
 } from "./plan.js";
 import { hashFilter } from "./policy.js";
-import { findOmittedPosition } from "./proven-events.js";
+import { describeOmission, findOmittedPosition } from "./proven-events.js";
 import { decodeStoredClaim, encodeStoredClaim, type StoredClaim } from "./stored-claim.js";
-import { getMaxAgeMs } from "./timely-claims.js";
 
 /** How long, on the challenge clock, a signed request can be applied. */
 const requestLifetimeMs = 600_000n;
@@ -97,29 +97,26 @@ export class Account {
    * Prepares claims over the heights that no final claim, series or open claim of this account covers. It signs nothing.
    * The defaults are the account's own wallet, and the smallest bond and window that the policy and the registry allow.
    */
-  async planClaims(source: Source, request: Partial<ClaimTerms> & { policy: Policy }): Promise<ClaimPlan> {
+  async planClaims(source: Source, request: ClaimRequest, options?: CallOptions): Promise<ClaimPlan> {
     const account = this.signer.address;
-    const state = await this.client.registry.getRegistry({});
-    const terms = resolveTerms(request.wallet ?? account, request, requireField(state.limits, "limits"));
-    const coverageMinimums = resolveCoverageMinimums(request);
-    const { groups, provenPositions } = await findGaps(this.client, account, terms, state, coverageMinimums);
-    // provenPositions lacks the events between gaps.
-    const mayOmitEvents = provenPositions.length > 0 || groups.some((gaps) => gaps.length > 1);
+    const [planned, { available }] = await Promise.all([
+      requestPlan(this.client, account, request, options),
+      this.client.registry.getBalance({ account }, options),
+    ]);
+    const context = requireField(planned.context, "context");
+    const terms = resolveTerms(request.wallet ?? account, request, requireField(context.limits, "limits"));
     const claims = await prepareWithFallbacks(source, async (candidate) => {
-      const prepared: PreparedClaim[] = [];
-      for (const gaps of groups)
-        prepared.push(...(await prepareClaims(candidate, this.#createAuthorization(state), terms, state, gaps)));
-      if (mayOmitEvents) for (const claim of prepared) await checkProvenEvents(this.client, state, claim);
+      const prepared = await prepareClaims(candidate, this.#createAuthorization(context), terms, planned, options);
+      for (const claim of prepared) await checkProvenEvents(this.client, claim, options);
       return prepared;
     });
-    const { available } = await this.client.registry.getBalance({ account });
+    const coverageMinimums = resolveCoverageMinimums(request);
     return { terms, coverageMinimums, claims, totalBond: sumBonds(claims), availableBalance: available };
   }
 
   /** Returns plan without the claims that submitPlan would skip, or plan itself if there are none. */
   async refreshPlan(plan: ClaimPlan): Promise<ClaimPlan> {
-    const state = await this.client.registry.getRegistry({});
-    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed(scope, plan, state)));
+    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed(scope, plan)));
     const claims = plan.claims.filter((_, index) => isUnclaimed[index]);
     return claims.length === plan.claims.length ? plan : { ...plan, claims, totalBond: sumBonds(claims) };
   }
@@ -135,7 +132,7 @@ export class Account {
     const seals = resent ? [resent] : [];
     for (const claim of claims) {
       const state = await this.client.registry.getRegistry({}, options);
-      if (!(await this.#isStillNeeded(claim, plan, state, options))) continue;
+      if (!(await this.#isStillNeeded(claim, plan, options))) continue;
       const stored = {
         request: await this.#signClaim(claim, terms, state),
         maxAgeMs: getMaxAgeMs(terms.policy),
@@ -147,7 +144,7 @@ export class Account {
       // A wallet's prompt can stay open for minutes.
       let isNeeded = false;
       try {
-        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, plan, state, options), {
+        isNeeded = await sendUntilKnown(() => this.#isStillNeeded(claim, plan, options), {
           onRetry: (error) => {
             options.signal?.throwIfAborted();
             options.onRetry?.(error);
@@ -208,39 +205,24 @@ export class Account {
     const claim = stored?.request.claim;
     if (!claim || isPartOfPlan(claim, plan) || (await this.#precedesUnfreeze(stored.request, options))) return;
     if (state.clockMs > requireField(claim.authorization, "authorization").expiryClockMs) return;
-    if ((await this.#isRequestUnclaimed(stored, state, options)) && !(await this.#isSealed(claim, options)))
+    if ((await this.#isRequestUnclaimed(stored, options)) && !(await this.#isSealed(claim, options)))
       throw new StoredClaimError(claim);
   }
 
-  async #isStillNeeded(
-    claim: PreparedClaim,
-    plan: ClaimPlan,
-    state: GetRegistryResponse,
-    options: RetryOptions,
-  ): Promise<boolean> {
-    if (!(await this.#isUnclaimed(claim.scope, plan, state, options))) return false;
-    await checkProvenEvents(this.client, state, claim, options);
+  async #isStillNeeded(claim: PreparedClaim, plan: ClaimPlan, options: RetryOptions): Promise<boolean> {
+    if (!(await this.#isUnclaimed(claim.scope, plan, options))) return false;
+    await checkProvenEvents(this.client, claim, options);
     return true;
   }
 
-  #isUnclaimed(scope: Scope, plan: ClaimPlan, state: GetRegistryResponse, options?: RetryOptions) {
-    const { windowMs, policy } = plan.terms;
-    const coverageMinimums = getCoverageMinimums(plan);
-    const query = { account: this.signer.address, scope, coverageMinimums, windowMs, maxAgeMs: getMaxAgeMs(policy) };
-    return isScopeUnclaimed(this.client, state, query, options);
+  #isUnclaimed(scope: Scope, plan: ClaimPlan, options?: RetryOptions) {
+    const query = { scope, coverageMinimums: getCoverageMinimums(plan), maxAgeMs: getMaxAgeMs(plan.terms.policy) };
+    return isScopeUnclaimed(this.client, { ...query, account: this.signer.address }, options);
   }
 
-  /** A request replaces only the claims that precede its firstUnseenSequence, because the registry refuses it after a later one. */
-  #isRequestUnclaimed({ request, maxAgeMs, coverageMinimums }: StoredClaim, state: GetRegistryResponse, options: RetryOptions) {
-    const { claim, firstUnseenSequence } = request;
-    const { scope, windowMs } = requireField(claim, "claim");
-    const replacement = { account: this.signer.address, windowMs, maxAgeMs, firstUnseenSequence };
-    return isScopeUnclaimed(
-      this.client,
-      state,
-      { ...replacement, scope: requireField(scope, "scope"), coverageMinimums },
-      options,
-    );
+  #isRequestUnclaimed({ request, maxAgeMs, coverageMinimums }: StoredClaim, options: RetryOptions) {
+    const scope = requireField(request.claim?.scope, "claim.scope");
+    return isScopeUnclaimed(this.client, { account: this.signer.address, scope, coverageMinimums, maxAgeMs }, options);
   }
 
   async #isSealed(claim: Claim, options: RetryOptions): Promise<boolean> {
@@ -285,12 +267,12 @@ export class Account {
    * Reports whether to resend request: its claim is sealed, or its range is still unclaimed. It deletes key from the store
    * and throws, if the claim is not sealed and omits an event that the registry holds.
    */
-  async #checkResend(key: string, stored: StoredClaim, state: GetRegistryResponse, options: RetryOptions) {
+  async #checkResend(key: string, stored: StoredClaim, options: RetryOptions) {
     const { request } = stored;
     const claim = requireField(request.claim, "claim");
     const contents = { scope: requireField(claim.scope, "scope"), members: decodeMembers(request.provenMembers) };
-    const isUnclaimed = await this.#isRequestUnclaimed(stored, state, options);
-    const omitted = await findOmittedPosition(this.client, state, contents, options);
+    const isUnclaimed = await this.#isRequestUnclaimed(stored, options);
+    const omitted = await findOmittedPosition(this.client, contents, options);
     if ((isUnclaimed && !omitted) || (await this.#isSealed(claim, options))) return true;
     if (!omitted) return false;
     await this.store.delete(key);
@@ -317,11 +299,11 @@ export class Account {
 
   /** Deletes key from the store once the outcome of request is known. The result is undefined if another claim has taken its range. */
   async #sendClaim(key: string, stored: StoredClaim, state: GetRegistryResponse, options: RetryOptions, mayBeApplied: boolean) {
-    // An earlier release stored no condition. stored keeps its 0, with which the checks let the claim replace no other.
+    // An earlier release stored no condition.
     const request = { ...stored.request, firstUnseenSequence: stored.request.firstUnseenSequence || state.claimCount + 1n };
     let isResend = mayBeApplied;
     const sendRequest = async () => {
-      if (isResend && !(await this.#checkResend(key, stored, state, options).catch(throwInconclusive))) return undefined;
+      if (isResend && !(await this.#checkResend(key, stored, options).catch(throwInconclusive))) return undefined;
       isResend = true;
       return this.#submitUnlessUnfrozen(request, options);
     };
@@ -332,7 +314,7 @@ export class Account {
     } catch (error) {
       if (error instanceof RegistryError && error.reason !== Reason.OUTCOME_UNKNOWN) await this.store.delete(key);
       if (error instanceof RegistryError && error.reason === Reason.SUPERSEDED) {
-        if (!(await this.#isRequestUnclaimed(stored, state, options))) return undefined;
+        if (!(await this.#isRequestUnclaimed(stored, options))) return undefined;
       }
       throw error;
     }
@@ -343,7 +325,7 @@ export class Account {
     return `${registryId}/${registryEpoch}/${this.signer.address}/${wallet}`.toLowerCase();
   }
 
-  #createAuthorization({ registryId, registryEpoch, clockMs }: GetRegistryResponse): Authorization {
+  #createAuthorization({ registryId, registryEpoch, clockMs }: GetRegistryResponse | SigningContext): Authorization {
     const salt = bytesToHex(crypto.getRandomValues(new Uint8Array(32)));
     const expiryClockMs = clockMs + requestLifetimeMs;
     return create(AuthorizationSchema, { account: this.signer.address, registryId, registryEpoch, salt, expiryClockMs });

@@ -12,7 +12,9 @@ import {
   GetHistoryResponseSchema,
   GetVerdictResponseSchema,
   ListMembersResponseSchema,
+  ListRequiredMembersResponseSchema,
   ListVerdictClaimsResponseSchema,
+  PlanClaimsResponseSchema,
 } from "./generated/bcr/v1/registry_pb.js";
 import type { Verdict } from "./generated/bcr/v1/verdict_pb.js";
 
@@ -34,6 +36,12 @@ export function checkResponse(request: object, response: unknown): void {
     checkPresence("claim", response.claim);
   } else if (isMessage(response, GetHistoryResponseSchema)) {
     checkTotalCount("events", response.events.length, response.eventCount + response.uncountedEventCount);
+  } else if (isMessage(response, PlanClaimsResponseSchema)) {
+    checkPresence("context", response.context);
+  } else if (isMessage(response, ListRequiredMembersResponseSchema)) {
+    if (response.eventCount === undefined) throw new Error("the response has no eventCount");
+    checkBatchSize("heights", response.heights.length, response.eventCount);
+    checkBatchSize("logIndexes", response.logIndexes.length, response.eventCount);
   } else if (isMessage(response, ListMembersResponseSchema)) {
     checkTotalCount("members", response.members.length, response.memberCount);
   } else if (isMessage(response, ListVerdictClaimsResponseSchema)) {

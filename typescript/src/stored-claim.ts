@@ -25,7 +25,7 @@ export function encodeStoredClaim({ request, maxAgeMs, coverageMinimums }: Store
   return writer.finish();
 }
 
-/** A claim that an earlier release stored gets the lowest max_age that it can meet, and its own bond and window as minimums. */
+/** A claim that an earlier release stored has no max_age, so it replaces no open claim. It gets its own bond and window as minimums. */
 export function decodeStoredClaim(encoded: Uint8Array): StoredClaim {
   const { $unknown, ...request } = fromBinary(SubmitClaimRequestSchema, encoded);
   const { bond, windowMs } = requireField(request.claim, "claim");
@@ -35,7 +35,7 @@ export function decodeStoredClaim(encoded: Uint8Array): StoredClaim {
   };
   return {
     request,
-    maxAgeMs: readField(maxAgeFieldNumber, windowMs + 1n),
+    maxAgeMs: readField(maxAgeFieldNumber, 0n),
     coverageMinimums: { minBond: readField(minBondFieldNumber, bond), minWindowMs: readField(minWindowFieldNumber, windowMs) },
   };
 }

@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate as yieldToEventLoop } from "node:timers/promises";
-import { Account, getBuiltinPolicy, Reason, RegistryError, VerdictReason } from "../dist/index.js";
+import { Account, getBuiltinPolicy, Reason, RegistryError } from "../dist/index.js";
 
 const address = `0x${"11".repeat(20)}`;
 const hash = `0x${"22".repeat(32)}`;
@@ -9,7 +8,7 @@ const policy = getBuiltinPolicy("never-liquidated", 1n);
 const emptySource = { prepareClaim: async ({ claim }) => ({ claim, provenMembers: new Uint8Array() }) };
 const heldPosition = { height: 5n, logIndex: 0 };
 
-/** Returns an account on a fake registry, whose history has an empty first page. */
+/** Returns an account on a fake registry. */
 function createFixture() {
   const fake = { positions: [], attestorEpoch: 1n, unfreezeEpoch: 0n, sealCount: 0, isSealed: false };
   const getCheckpoint = () => ({ height: 9n, attestorEpoch: fake.attestorEpoch });
@@ -24,11 +23,14 @@ function createFixture() {
       limits: { minBond: 1n, minWindowMs: 1n, maxWindowMs: 10n ** 12n },
     }),
     getBalance: async () => ({ available: 1000n }),
-    getGaps: async () => ({ ranges: [{ fromHeight: 0n, throughHeight: 9n }], provenPositions: fake.positions }),
-    getHistory: async ({ pageToken }) =>
-      pageToken.length === 0
-        ? { events: [], nextPageToken: Uint8Array.of(1) }
-        : { events: fake.positions.map((position) => ({ event: { position } })), nextPageToken: new Uint8Array() },
+    planClaims: async () => ({
+      ranges: [{ fromHeight: 0n, throughHeight: 9n, minMemberCount: 0 }],
+      context: { ...(await registry.getRegistry()), sourceId: hash, checkpointEpoch: fake.attestorEpoch },
+    }),
+    listRequiredMembers: async () => ({
+      heights: fake.positions.map(({ height }) => height),
+      logIndexes: fake.positions.map(({ logIndex }) => logIndex),
+    }),
     getClaim: async () => (fake.isSealed ? {} : Promise.reject(new RegistryError(Reason.NOT_FOUND, "no such claim"))),
     listSeries: async () => ({ checkpoint: getCheckpoint(), unfreezeEpoch: fake.unfreezeEpoch }),
     submitClaim: async ({ attestorEpoch }) => {
@@ -39,22 +41,9 @@ function createFixture() {
       return {};
     },
   };
-  const account = new Account({ registry, listClaims: async () => [] }, { address, signTypedData: async () => "0x00" });
+  const account = new Account({ registry }, { address, signTypedData: async () => "0x00" });
   return { fake, account };
 }
-
-test("a seal by another device between the reads of a plan adds no claim on the newest blocks", async () => {
-  const { account } = createFixture();
-  let isSealed = false;
-  account.client.getVerdict = async () => ({ reason: VerdictReason.HISTORY_OPEN, gaps: [] });
-  account.client.registry.getGaps = async ({ policy: { target } }) => {
-    const isForHead = target.case === "throughHeight";
-    if (isForHead) await yieldToEventLoop();
-    isSealed ||= isForHead;
-    return { ranges: isSealed && !isForHead ? [] : [{ fromHeight: isSealed ? 7n : 0n, throughHeight: 9n }], provenPositions: [] };
-  };
-  assert.deepEqual((await account.planClaims(emptySource, { policy })).claims, []);
-});
 
 async function storeClaimThatOmitsHeldEvent() {
   const { fake, account } = createFixture();
@@ -64,12 +53,13 @@ async function storeClaimThatOmitsHeldEvent() {
   return { fake, account };
 }
 
-test("a plan is checked against every page of the history", async () => {
+test("a plan is checked against an event that was proven during the call of the source", async () => {
   const { fake, account } = createFixture();
-  fake.positions = [heldPosition];
-  const gaps = await account.client.registry.getGaps();
-  account.client.registry.getGaps = async () => ({ ...gaps, provenPositions: [{ height: 10n, logIndex: 0 }] });
-  await assert.rejects(account.planClaims(emptySource, { policy }), { reason: Reason.MEMBERS_MISMATCH });
+  const prepareClaim = (request) => {
+    fake.positions = [heldPosition];
+    return emptySource.prepareClaim(request);
+  };
+  await assert.rejects(account.planClaims({ prepareClaim }, { policy }), { reason: Reason.MEMBERS_MISMATCH });
 });
 
 test("a stored claim that omits a held event is deleted and not resent", async () => {
@@ -111,19 +101,20 @@ for (const bond of [1n, 2n]) {
 test("a claim is sealed although another one covers its first heights", async () => {
   const { account } = createFixture();
   const plan = await account.planClaims(emptySource, { policy });
-  account.client.registry.getGaps = async () => ({ ranges: [{ fromHeight: 2n, throughHeight: 9n }] });
+  account.client.registry.planClaims = async () => ({ ranges: [{ fromHeight: 2n, throughHeight: 9n, minMemberCount: 0 }] });
   assert.equal(await account.refreshPlan(plan), plan);
   assert.equal((await account.submitPlan(plan)).length, 1);
 });
 
-test("every call of submitPlan gets its abort signal", async (context) => {
+test("every call of planClaims and submitPlan gets its abort signal", async (context) => {
   const { account } = createFixture();
-  const plan = await account.planClaims(emptySource, { policy });
-  const { client } = account;
-  const methods = Object.keys(client.registry).map((name) => context.mock.method(client.registry, name));
-  methods.push(context.mock.method(client, "listClaims"));
+  const { registry } = account.client;
+  const planned = await registry.planClaims();
+  registry.planClaims = async () => planned;
+  const methods = Object.keys(registry).map((name) => context.mock.method(registry, name));
+  methods.push(context.mock.method(emptySource, "prepareClaim"));
   const { signal } = new AbortController();
-  await account.submitPlan(plan, { signal });
+  await account.submitPlan(await account.planClaims(emptySource, { policy }, { signal }), { signal });
   for (const call of methods.flatMap(({ mock }) => mock.calls)) assert.equal(call.arguments[1]?.signal, signal);
 });
 

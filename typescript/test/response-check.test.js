@@ -36,6 +36,8 @@ for (const [name, request, fields, minFieldCount] of [
   ["getVerdict", {}, { commitIndex: 9n, verdict: verdicts[0] }, 0],
   ["getClaim", {}, { commitIndex: 9n, claim: {} }, 0],
   ["getHistory", {}, { events: [{}, {}], eventCount: 1n, uncountedEventCount: 1n }, 1],
+  ["planClaims", {}, { ranges: [{}, {}], context: {} }, 0],
+  ["listRequiredMembers", {}, { heights: [1n, 2n], logIndexes: [0, 0], eventCount: 2 }, 0],
   ["listMembers", {}, { members: [{}, {}], memberCount: 2 }, 1],
   ["listVerdictClaims", {}, { claimIds: ["0x01", "0x02"], claimCount: 2n }, 1],
 ]) {

@@ -134,9 +134,11 @@ func (e *evaluation) removeLateSpans(openCount int) error {
 	if err != nil {
 		return err
 	}
+	tip := e.findActiveSeriesEnd(selected)
+	isStalled := tip.hasCoverage && e.getTimeToMaxAgeMs(tip.lastTimestamp, selected) < 0 // Such series keep no claim's coverage recent.
 	for index := len(e.walletSpans) - 1; openCount > 0; index, openCount = index-1, openCount-1 {
 		open := &e.walletSpans[index]
-		if open.MaxWindowMs <= e.getNewWindowMs() || e.hasActiveSeries(max(covered.nextHeight, open.ThroughHeight+1), selected) {
+		if open.MaxWindowMs <= e.getNewWindowMs() || !isStalled && e.hasActiveSeries(max(covered.nextHeight, open.ThroughHeight+1), selected) {
 			continue
 		}
 		deadline, err := e.reader.GetMaxDeadline(&open.Span)

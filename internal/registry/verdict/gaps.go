@@ -253,7 +253,8 @@ func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *
 	if account == nil {
 		err = run.loadSpans(wallet, registry.StageOpen)
 	} else {
-		selected, err = finalLayer, run.loadAccountSpans(wallet, *account)
+		selected = finalLayer
+		_, err = run.loadAccountSpans(wallet, *account)
 	}
 	if err != nil {
 		return nil, err
@@ -263,17 +264,23 @@ func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *
 	return merged.toProto(), err
 }
 
-// loadAccountSpans is loadSpans as if the open claims of series and of account were final, unless they are too late.
-func (e *evaluation) loadAccountSpans(wallet, account common.Address) error {
+// loadAccountSpans is loadSpans as if the open claims of series and of account were final, unless they are too late. Those of
+// account are the last ownCount of walletSpans.
+func (e *evaluation) loadAccountSpans(wallet, account common.Address) (ownCount int, _ error) {
 	if err := e.loadSpans(wallet, registry.StageFinal); err != nil {
-		return err
+		return 0, err
 	}
-	openSpans, err := e.view.ListOpenSpans(wallet, account)
+	otherCount := len(e.walletSpans)
+	var openSpans []registry.Span
+	var err error
+	if otherCount > 0 { // The record has a span for every claim that counts, so most first claims need no lookup.
+		openSpans, err = e.view.ListOpenSpans(wallet, account)
+	}
 	for _, open := range openSpans {
 		e.walletSpans = append(e.walletSpans, span{Span: open, knownStage: registry.StageFinal})
 	}
-	if err != nil || e.policy.GapsMaxAgeMs <= e.getNewWindowMs() { // A new claim would be too late as well.
-		return err
+	if err == nil && e.policy.GapsMaxAgeMs > e.getNewWindowMs() { // Otherwise a new claim would be too late as well.
+		err = e.removeLateSpans(len(openSpans))
 	}
-	return e.removeLateSpans(len(openSpans))
+	return len(e.walletSpans) - otherCount, err
 }

@@ -36,6 +36,8 @@ type activeSeries struct {
 	firstHeight, bond, windowMs uint64
 	terms                       *termSet
 	lastOpen                    registry.OpenSeriesClaim
+	// end is that of its last claim.
+	end frontier
 }
 
 // needsWalletClaim reports whether reason is about a block of the tail for which the active series lack a term of the policy.
@@ -53,15 +55,38 @@ func (e *evaluation) needsWalletClaim(reason bcrv1.VerdictReason, frontiers *fro
 func (e *evaluation) hasActiveSeries(height uint64, selected selection) bool {
 	for term := range e.allTerms.listTerms {
 		claimsTerm := func(series activeSeries) bool {
-			return series.firstHeight <= height && series.terms.hasTerm(term) &&
-				series.bond >= selected.minBond && series.windowMs >= selected.minWindowMs && !selected.exceedsMaxAge(series.windowMs) &&
-				!e.isFinalTooLate(series.lastOpen, selected)
+			return series.firstHeight <= height && e.countsForTerm(&series, term, selected)
 		}
 		if !slices.ContainsFunc(e.series.active, claimsTerm) {
 			return false
 		}
 	}
 	return true
+}
+
+func (e *evaluation) countsForTerm(series *activeSeries, term int, selected selection) bool {
+	return series.terms.hasTerm(term) && series.bond >= selected.minBond && series.windowMs >= selected.minWindowMs &&
+		!selected.exceedsMaxAge(series.windowMs) && !e.isFinalTooLate(series.lastOpen, selected)
+}
+
+// findActiveSeriesEnd returns how far the active series whose claims count in selected have claimed every term of the policy.
+func (e *evaluation) findActiveSeriesEnd(selected selection) frontier {
+	lowest := frontier{nextHeight: math.MaxUint64}
+	for term := range e.allTerms.listTerms {
+		var highest frontier
+		for i := range e.series.active {
+			if series := &e.series.active[i]; series.end.nextHeight > highest.nextHeight && e.countsForTerm(series, term, selected) {
+				highest = series.end
+			}
+		}
+		if !highest.hasCoverage {
+			return highest
+		}
+		if highest.nextHeight < lowest.nextHeight {
+			lowest = highest
+		}
+	}
+	return lowest
 }
 
 // selectSeries makes a wallet without claims the subject of searches. Consecutive wallets and requests mostly share its spans.
@@ -101,18 +126,22 @@ func (e *evaluation) loadSeriesCoverage(key seriesKey) (*seriesCoverage, error) 
 
 // addSeries adds the ranges of series. A search prefers them to claims on the wallet, because they need no read.
 func (c *seriesCoverage) addSeries(series *registry.SeriesCoverage, terms *termSet) {
-	if !series.IsRetired && series.FirstHeight != nil {
-		c.active = append(c.active, activeSeries{*series.FirstHeight, series.Bond, series.WindowMs, terms, series.LastOpen})
-	}
+	var end frontier
 	for _, covered := range series.Ranges {
 		c.spans = append(c.spans, span{seriesID: series.ID, lastOpen: &series.LastOpen, terms: terms, knownStage: max(covered.Stage, c.key.minStage), Span: registry.Span{
 			FilterID: series.FilterID, Priority: math.MaxUint64,
 			MinBond: series.Bond, MaxBond: series.Bond, MinWindowMs: series.WindowMs, MaxWindowMs: series.WindowMs,
 			FromHeight: covered.FromHeight, ThroughHeight: covered.ThroughHeight, ThroughTimestamp: covered.ThroughTimestamp,
 		}})
-		if covered.ThroughHeight >= c.end.nextHeight {
-			c.end = c.spans[len(c.spans)-1].getEnd()
+		if covered.ThroughHeight >= end.nextHeight {
+			end = c.spans[len(c.spans)-1].getEnd()
 		}
+	}
+	if end.nextHeight > c.end.nextHeight {
+		c.end = end
+	}
+	if !series.IsRetired && series.FirstHeight != nil {
+		c.active = append(c.active, activeSeries{*series.FirstHeight, series.Bond, series.WindowMs, terms, series.LastOpen, end})
 	}
 }
 

@@ -108,7 +108,7 @@ var table = []*limits{claims, {
 		api.RegistryServiceGetRegistryProcedure, api.RegistryServiceGetCheckpointProcedure, api.RegistryServiceGetBalanceProcedure,
 		api.RegistryServiceGetBlockTimesProcedure, api.RegistryServiceGetSupplyProcedure, api.RegistryServiceGetClaimProcedure, api.RegistryServiceGetVerdictProcedure,
 		api.RegistryServiceGetGapsProcedure, api.RegistryServiceListSeriesProcedure, api.CertificateServiceCertifyVerdictProcedure,
-		api.RegistryServiceListRequiredMembersProcedure,
+		api.RegistryServicePlanClaimsProcedure, api.RegistryServiceListRequiredMembersProcedure,
 	},
 }, {
 	name: "multiplexed", capacityBytes: 128 * mib, overheadBytes: multiplex.MaxRequestBytes, maxRequestBytes: multiplex.MaxRequestBytes, isMultiplexed: true,

@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Renewal says when a plan includes the blocks after a wallet's coverage. A policy with a through_height always includes them.
+type Renewal int32
+
+const (
+	// Always.
+	Renewal_RENEWAL_UNSPECIFIED Renewal = 0
+	// Not while they follow an open claim of the account, unless the coverage would exceed max_age if they waited for it.
+	Renewal_RENEWAL_AFTER_SETTLEMENT Renewal = 1
+	// Likewise. Otherwise they get a claim of their own only if the verdict lacks nothing else, or once the coverage has used half
+	// of the time that max_age and the window leave.
+	Renewal_RENEWAL_WHEN_DUE Renewal = 2
+)
+
+// Enum value maps for Renewal.
+var (
+	Renewal_name = map[int32]string{
+		0: "RENEWAL_UNSPECIFIED",
+		1: "RENEWAL_AFTER_SETTLEMENT",
+		2: "RENEWAL_WHEN_DUE",
+	}
+	Renewal_value = map[string]int32{
+		"RENEWAL_UNSPECIFIED":      0,
+		"RENEWAL_AFTER_SETTLEMENT": 1,
+		"RENEWAL_WHEN_DUE":         2,
+	}
+)
+
+func (x Renewal) Enum() *Renewal {
+	p := new(Renewal)
+	*p = x
+	return p
+}
+
+func (x Renewal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Renewal) Descriptor() protoreflect.EnumDescriptor {
+	return file_bcr_v1_registry_proto_enumTypes[0].Descriptor()
+}
+
+func (Renewal) Type() protoreflect.EnumType {
+	return &file_bcr_v1_registry_proto_enumTypes[0]
+}
+
+func (x Renewal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Renewal.Descriptor instead.
+func (Renewal) EnumDescriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{0}
+}
+
 // EventMark identifies an event of a built-in protocol that does not mean what its name suggests.
 type EventMark int32
 
@@ -57,11 +111,11 @@ func (x EventMark) String() string {
 }
 
 func (EventMark) Descriptor() protoreflect.EnumDescriptor {
-	return file_bcr_v1_registry_proto_enumTypes[0].Descriptor()
+	return file_bcr_v1_registry_proto_enumTypes[1].Descriptor()
 }
 
 func (EventMark) Type() protoreflect.EnumType {
-	return &file_bcr_v1_registry_proto_enumTypes[0]
+	return &file_bcr_v1_registry_proto_enumTypes[1]
 }
 
 func (x EventMark) Number() protoreflect.EnumNumber {
@@ -70,7 +124,7 @@ func (x EventMark) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EventMark.Descriptor instead.
 func (EventMark) EnumDescriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{0}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{1}
 }
 
 // ReplicaRole is a replica's part in consensus.
@@ -116,11 +170,11 @@ func (x ReplicaRole) String() string {
 }
 
 func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_bcr_v1_registry_proto_enumTypes[1].Descriptor()
+	return file_bcr_v1_registry_proto_enumTypes[2].Descriptor()
 }
 
 func (ReplicaRole) Type() protoreflect.EnumType {
-	return &file_bcr_v1_registry_proto_enumTypes[1]
+	return &file_bcr_v1_registry_proto_enumTypes[2]
 }
 
 func (x ReplicaRole) Number() protoreflect.EnumNumber {
@@ -129,7 +183,7 @@ func (x ReplicaRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaRole.Descriptor instead.
 func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{1}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{2}
 }
 
 // Consistency weakens a read. Without it, a read is linearizable.
@@ -220,7 +274,7 @@ func (*Consistency_Stale) isConsistency_Level() {}
 // MultiplexRequest has at most 64 KiB.
 type MultiplexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "SubmitClaim", "GetVerdict", "GetGaps", "ListRequiredMembers" or "GetRegistry".
+	// "SubmitClaim", "GetVerdict", "GetGaps", "PlanClaims", "ListRequiredMembers" or "GetRegistry".
 	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
 	// At most 256 requests of that method in binary protobuf, of at most 16 KiB each.
 	Requests      [][]byte `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -389,7 +443,7 @@ type SubmitClaimRequest struct {
 	// replace the blocks in which the claimant counted the events.
 	AttestorEpoch uint64 `protobuf:"varint,4,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
 	// If set, the seal is conditional. It gets REASON_SUPERSEDED if a conditional seal of the same account, subject and filter
-	// has this sequence or a later one. Set it to the claim_count of a GetRegistry that preceded your GetGaps, plus 1.
+	// has this sequence or a later one. Set it to the claim_count of your PlanClaims, plus 1.
 	FirstUnseenSequence uint64 `protobuf:"varint,5,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -3655,6 +3709,397 @@ func (x *GetGapsResponse) GetProvenPositions() []*Position {
 	return nil
 }
 
+type PlanClaimsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallet      string                 `protobuf:"bytes,2,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// The open claims of this account count, unless they become final too late for max_age and a new claim would be sooner.
+	// Final claims and series always count. It is optional.
+	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// The lender's policy.
+	Policy *Policy `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Of the new claims. Existing ones then need as much. With 0, they need the policy's minimum, whatever the registry's has become.
+	Bond uint64 `protobuf:"varint,5,opt,name=bond,proto3" json:"bond,omitempty"`
+	// Likewise. Without a through_height, a window that is too long for max_age gets REASON_WINDOW_OUT_OF_RANGE.
+	WindowMs uint64 `protobuf:"varint,6,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// The last height to claim. The default is the policy's, or else the head. Active series keep the newest blocks while they lag
+	// by at most max_lag and half of max_age.
+	ThroughHeight *uint64 `protobuf:"varint,7,opt,name=through_height,json=throughHeight,proto3,oneof" json:"through_height,omitempty"`
+	Renewal       Renewal `protobuf:"varint,8,opt,name=renewal,proto3,enum=bcr.v1.Renewal" json:"renewal,omitempty"`
+	// If set, only the claims on the wallet count, and no series.
+	IgnoresSeries bool `protobuf:"varint,9,opt,name=ignores_series,json=ignoresSeries,proto3" json:"ignores_series,omitempty"`
+	// If set, no range spans a proven event between two gaps.
+	SpansNoEvent  bool `protobuf:"varint,10,opt,name=spans_no_event,json=spansNoEvent,proto3" json:"spans_no_event,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanClaimsRequest) Reset() {
+	*x = PlanClaimsRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanClaimsRequest) ProtoMessage() {}
+
+func (x *PlanClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanClaimsRequest.ProtoReflect.Descriptor instead.
+func (*PlanClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *PlanClaimsRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *PlanClaimsRequest) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *PlanClaimsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *PlanClaimsRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *PlanClaimsRequest) GetBond() uint64 {
+	if x != nil {
+		return x.Bond
+	}
+	return 0
+}
+
+func (x *PlanClaimsRequest) GetWindowMs() uint64 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *PlanClaimsRequest) GetThroughHeight() uint64 {
+	if x != nil && x.ThroughHeight != nil {
+		return *x.ThroughHeight
+	}
+	return 0
+}
+
+func (x *PlanClaimsRequest) GetRenewal() Renewal {
+	if x != nil {
+		return x.Renewal
+	}
+	return Renewal_RENEWAL_UNSPECIFIED
+}
+
+func (x *PlanClaimsRequest) GetIgnoresSeries() bool {
+	if x != nil {
+		return x.IgnoresSeries
+	}
+	return false
+}
+
+func (x *PlanClaimsRequest) GetSpansNoEvent() bool {
+	if x != nil {
+		return x.SpansNoEvent
+	}
+	return false
+}
+
+// PlannedRange is the heights of one claim, or of several if the source splits it. It spans several gaps if the proven events
+// between them do not raise its bond.
+type PlannedRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromHeight    uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	ThroughHeight uint64                 `protobuf:"varint,2,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
+	// If the first claim of this range would have fewer members, skip this range and the later ones: they are a deferred renewal,
+	// and not the rest of a history that the source has split.
+	MinMemberCount uint32 `protobuf:"varint,3,opt,name=min_member_count,json=minMemberCount,proto3" json:"min_member_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PlannedRange) Reset() {
+	*x = PlannedRange{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedRange) ProtoMessage() {}
+
+func (x *PlannedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedRange.ProtoReflect.Descriptor instead.
+func (*PlannedRange) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *PlannedRange) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *PlannedRange) GetThroughHeight() uint64 {
+	if x != nil {
+		return x.ThroughHeight
+	}
+	return 0
+}
+
+func (x *PlannedRange) GetMinMemberCount() uint32 {
+	if x != nil {
+		return x.MinMemberCount
+	}
+	return 0
+}
+
+// SigningContext is what a claim and its SubmitClaimRequest take from the registry.
+type SigningContext struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegistryId    string                 `protobuf:"bytes,1,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
+	RegistryEpoch uint64                 `protobuf:"varint,2,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
+	ClockMs       uint64                 `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	SourceId      string                 `protobuf:"bytes,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// That of the latest checkpoint, for SubmitClaimRequest.attestor_epoch.
+	CheckpointEpoch uint64 `protobuf:"varint,5,opt,name=checkpoint_epoch,json=checkpointEpoch,proto3" json:"checkpoint_epoch,omitempty"`
+	// That of the current attestors. An unfreeze_epoch above it invalidates the plan.
+	AttestorEpoch uint64 `protobuf:"varint,6,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
+	// SubmitClaimRequest.first_unseen_sequence is this plus 1.
+	ClaimCount    uint64  `protobuf:"varint,7,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
+	Limits        *Limits `protobuf:"bytes,8,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningContext) Reset() {
+	*x = SigningContext{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningContext) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningContext) ProtoMessage() {}
+
+func (x *SigningContext) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningContext.ProtoReflect.Descriptor instead.
+func (*SigningContext) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *SigningContext) GetRegistryId() string {
+	if x != nil {
+		return x.RegistryId
+	}
+	return ""
+}
+
+func (x *SigningContext) GetRegistryEpoch() uint64 {
+	if x != nil {
+		return x.RegistryEpoch
+	}
+	return 0
+}
+
+func (x *SigningContext) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *SigningContext) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
+	}
+	return ""
+}
+
+func (x *SigningContext) GetCheckpointEpoch() uint64 {
+	if x != nil {
+		return x.CheckpointEpoch
+	}
+	return 0
+}
+
+func (x *SigningContext) GetAttestorEpoch() uint64 {
+	if x != nil {
+		return x.AttestorEpoch
+	}
+	return 0
+}
+
+func (x *SigningContext) GetClaimCount() uint64 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
+}
+
+func (x *SigningContext) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+type PlanClaimsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// Ascending. Empty if the wallet needs no claim.
+	Ranges []*PlannedRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The last height of the plan.
+	ThroughHeight uint64 `protobuf:"varint,3,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
+	// That of the request, or the shortest that the policy and the registry accept.
+	WindowMs uint64 `protobuf:"varint,4,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// The request's renewal has left the newest blocks out.
+	RenewalDeferred bool `protobuf:"varint,5,opt,name=renewal_deferred,json=renewalDeferred,proto3" json:"renewal_deferred,omitempty"`
+	// The open claims of the account on which the wallet relies, because no final claim or series covers all their heights.
+	CoveringSequences []uint64 `protobuf:"varint,6,rep,packed,name=covering_sequences,json=coveringSequences,proto3" json:"covering_sequences,omitempty"`
+	// It is always present, and encoded last, so that a client detects a truncated response.
+	Context       *SigningContext `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanClaimsResponse) Reset() {
+	*x = PlanClaimsResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanClaimsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanClaimsResponse) ProtoMessage() {}
+
+func (x *PlanClaimsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanClaimsResponse.ProtoReflect.Descriptor instead.
+func (*PlanClaimsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *PlanClaimsResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *PlanClaimsResponse) GetRanges() []*PlannedRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *PlanClaimsResponse) GetThroughHeight() uint64 {
+	if x != nil {
+		return x.ThroughHeight
+	}
+	return 0
+}
+
+func (x *PlanClaimsResponse) GetWindowMs() uint64 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *PlanClaimsResponse) GetRenewalDeferred() bool {
+	if x != nil {
+		return x.RenewalDeferred
+	}
+	return false
+}
+
+func (x *PlanClaimsResponse) GetCoveringSequences() []uint64 {
+	if x != nil {
+		return x.CoveringSequences
+	}
+	return nil
+}
+
+func (x *PlanClaimsResponse) GetContext() *SigningContext {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
 type ListRequiredMembersRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
@@ -3666,7 +4111,7 @@ type ListRequiredMembersRequest struct {
 
 func (x *ListRequiredMembersRequest) Reset() {
 	*x = ListRequiredMembersRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +4123,7 @@ func (x *ListRequiredMembersRequest) String() string {
 func (*ListRequiredMembersRequest) ProtoMessage() {}
 
 func (x *ListRequiredMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[56]
+	mi := &file_bcr_v1_registry_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +4136,7 @@ func (x *ListRequiredMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequiredMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListRequiredMembersRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{56}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListRequiredMembersRequest) GetConsistency() *Consistency {
@@ -3723,7 +4168,7 @@ type ListRequiredMembersResponse struct {
 
 func (x *ListRequiredMembersResponse) Reset() {
 	*x = ListRequiredMembersResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +4180,7 @@ func (x *ListRequiredMembersResponse) String() string {
 func (*ListRequiredMembersResponse) ProtoMessage() {}
 
 func (x *ListRequiredMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[57]
+	mi := &file_bcr_v1_registry_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +4193,7 @@ func (x *ListRequiredMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequiredMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListRequiredMembersResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{57}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRequiredMembersResponse) GetCommitIndex() uint64 {
@@ -3795,7 +4240,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4252,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[58]
+	mi := &file_bcr_v1_registry_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4265,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{58}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetHistoryRequest) GetConsistency() *Consistency {
@@ -3870,7 +4315,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +4327,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[59]
+	mi := &file_bcr_v1_registry_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +4340,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{59}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *HistoryEvent) GetEvent() *Event {
@@ -3946,7 +4391,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4403,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[60]
+	mi := &file_bcr_v1_registry_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4416,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{60}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetHistoryResponse) GetCommitIndex() uint64 {
@@ -4053,7 +4498,7 @@ type StreamVerdictsRequest struct {
 
 func (x *StreamVerdictsRequest) Reset() {
 	*x = StreamVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4510,7 @@ func (x *StreamVerdictsRequest) String() string {
 func (*StreamVerdictsRequest) ProtoMessage() {}
 
 func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[61]
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4523,7 @@ func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{61}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StreamVerdictsRequest) GetWallets() []string {
@@ -4125,7 +4570,7 @@ type VerdictChange struct {
 
 func (x *VerdictChange) Reset() {
 	*x = VerdictChange{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4582,7 @@ func (x *VerdictChange) String() string {
 func (*VerdictChange) ProtoMessage() {}
 
 func (x *VerdictChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[62]
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4595,7 @@ func (x *VerdictChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictChange.ProtoReflect.Descriptor instead.
 func (*VerdictChange) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{62}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *VerdictChange) GetWallets() []string {
@@ -4228,7 +4673,7 @@ type StreamVerdictsResponse struct {
 
 func (x *StreamVerdictsResponse) Reset() {
 	*x = StreamVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4685,7 @@ func (x *StreamVerdictsResponse) String() string {
 func (*StreamVerdictsResponse) ProtoMessage() {}
 
 func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[63]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4698,7 @@ func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{63}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamVerdictsResponse) GetCommitIndex() uint64 {
@@ -4299,7 +4744,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4756,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[64]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4769,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{64}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
 }
 
 type GetReplicaStatusResponse struct {
@@ -4358,7 +4803,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4815,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4828,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -4503,7 +4948,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4960,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4973,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -4557,7 +5002,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +5014,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +5027,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -4615,7 +5060,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +5072,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +5085,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -4682,7 +5127,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[69]
+	mi := &file_bcr_v1_registry_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +5139,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[69]
+	mi := &file_bcr_v1_registry_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +5152,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -4754,7 +5199,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[70]
+	mi := &file_bcr_v1_registry_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4766,7 +5211,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[70]
+	mi := &file_bcr_v1_registry_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4779,7 +5224,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{70}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -5114,7 +5559,44 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
-	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"x\n" +
+	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\x8c\x03\n" +
+	"\x11PlanClaimsRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
+	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12&\n" +
+	"\x06policy\x18\x04 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x12\n" +
+	"\x04bond\x18\x05 \x01(\x04R\x04bond\x12\x1b\n" +
+	"\twindow_ms\x18\x06 \x01(\x04R\bwindowMs\x12*\n" +
+	"\x0ethrough_height\x18\a \x01(\x04H\x00R\rthroughHeight\x88\x01\x01\x12)\n" +
+	"\arenewal\x18\b \x01(\x0e2\x0f.bcr.v1.RenewalR\arenewal\x12%\n" +
+	"\x0eignores_series\x18\t \x01(\bR\rignoresSeries\x12$\n" +
+	"\x0espans_no_event\x18\n" +
+	" \x01(\bR\fspansNoEventB\x11\n" +
+	"\x0f_through_height\"\x80\x01\n" +
+	"\fPlannedRange\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\x12%\n" +
+	"\x0ethrough_height\x18\x02 \x01(\x04R\rthroughHeight\x12(\n" +
+	"\x10min_member_count\x18\x03 \x01(\rR\x0eminMemberCount\"\xab\x02\n" +
+	"\x0eSigningContext\x12\x1f\n" +
+	"\vregistry_id\x18\x01 \x01(\tR\n" +
+	"registryId\x12%\n" +
+	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x19\n" +
+	"\bclock_ms\x18\x03 \x01(\x04R\aclockMs\x12\x1b\n" +
+	"\tsource_id\x18\x04 \x01(\tR\bsourceId\x12)\n" +
+	"\x10checkpoint_epoch\x18\x05 \x01(\x04R\x0fcheckpointEpoch\x12%\n" +
+	"\x0eattestor_epoch\x18\x06 \x01(\x04R\rattestorEpoch\x12\x1f\n" +
+	"\vclaim_count\x18\a \x01(\x04R\n" +
+	"claimCount\x12&\n" +
+	"\x06limits\x18\b \x01(\v2\x0e.bcr.v1.LimitsR\x06limits\"\xb5\x02\n" +
+	"\x12PlanClaimsResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12,\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x14.bcr.v1.PlannedRangeR\x06ranges\x12%\n" +
+	"\x0ethrough_height\x18\x03 \x01(\x04R\rthroughHeight\x12\x1b\n" +
+	"\twindow_ms\x18\x04 \x01(\x04R\bwindowMs\x12)\n" +
+	"\x10renewal_deferred\x18\x05 \x01(\bR\x0frenewalDeferred\x12-\n" +
+	"\x12covering_sequences\x18\x06 \x03(\x04R\x11coveringSequences\x120\n" +
+	"\acontext\x18\a \x01(\v2\x16.bcr.v1.SigningContextR\acontext\"x\n" +
 	"\x1aListRequiredMembersRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12#\n" +
 	"\x05scope\x18\x02 \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xb1\x01\n" +
@@ -5212,7 +5694,11 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch\x12%\n" +
 	"\x0eassigned_count\x18\t \x01(\rR\rassignedCount\x12%\n" +
 	"\x0eresets_filters\x18\n" +
-	" \x01(\bR\rresetsFilters*l\n" +
+	" \x01(\bR\rresetsFilters*V\n" +
+	"\aRenewal\x12\x17\n" +
+	"\x13RENEWAL_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18RENEWAL_AFTER_SETTLEMENT\x10\x01\x12\x14\n" +
+	"\x10RENEWAL_WHEN_DUE\x10\x02*l\n" +
 	"\tEventMark\x12\x1a\n" +
 	"\x16EVENT_MARK_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eEVENT_MARK_THIRD_PARTY_PAYMENT\x10\x01\x12\x1f\n" +
@@ -5223,7 +5709,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xb0\x14\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xfa\x14\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -5252,7 +5738,9 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"GetVerdict\x12\x19.bcr.v1.GetVerdictRequest\x1a\x1a.bcr.v1.GetVerdictResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10BatchGetVerdicts\x12\x1f.bcr.v1.BatchGetVerdictsRequest\x1a .bcr.v1.BatchGetVerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\x11ListVerdictClaims\x12 .bcr.v1.ListVerdictClaimsRequest\x1a!.bcr.v1.ListVerdictClaimsResponse\"\x03\x90\x02\x01\x12?\n" +
-	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12c\n" +
+	"\aGetGaps\x12\x16.bcr.v1.GetGapsRequest\x1a\x17.bcr.v1.GetGapsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\n" +
+	"PlanClaims\x12\x19.bcr.v1.PlanClaimsRequest\x1a\x1a.bcr.v1.PlanClaimsResponse\"\x03\x90\x02\x01\x12c\n" +
 	"\x13ListRequiredMembers\x12\".bcr.v1.ListRequiredMembersRequest\x1a#.bcr.v1.ListRequiredMembersResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"GetHistory\x12\x19.bcr.v1.GetHistoryRequest\x1a\x1a.bcr.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12Z\n" +
@@ -5276,261 +5764,274 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_registry_proto_rawDescData
 }
 
-var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_bcr_v1_registry_proto_goTypes = []any{
-	(EventMark)(0),                      // 0: bcr.v1.EventMark
-	(ReplicaRole)(0),                    // 1: bcr.v1.ReplicaRole
-	(*Consistency)(nil),                 // 2: bcr.v1.Consistency
-	(*MultiplexRequest)(nil),            // 3: bcr.v1.MultiplexRequest
-	(*MultiplexResponse)(nil),           // 4: bcr.v1.MultiplexResponse
-	(*CallResult)(nil),                  // 5: bcr.v1.CallResult
-	(*SubmitClaimRequest)(nil),          // 6: bcr.v1.SubmitClaimRequest
-	(*SubmitClaimResponse)(nil),         // 7: bcr.v1.SubmitClaimResponse
-	(*RefuteRequest)(nil),               // 8: bcr.v1.RefuteRequest
-	(*RefuteResponse)(nil),              // 9: bcr.v1.RefuteResponse
-	(*SubmitEvidenceRequest)(nil),       // 10: bcr.v1.SubmitEvidenceRequest
-	(*SubmitEvidenceResponse)(nil),      // 11: bcr.v1.SubmitEvidenceResponse
-	(*SubmitTransferRequest)(nil),       // 12: bcr.v1.SubmitTransferRequest
-	(*SubmitTransferResponse)(nil),      // 13: bcr.v1.SubmitTransferResponse
-	(*ReportSweepRequest)(nil),          // 14: bcr.v1.ReportSweepRequest
-	(*ReportSweepResponse)(nil),         // 15: bcr.v1.ReportSweepResponse
-	(*SubmitCheckpointRequest)(nil),     // 16: bcr.v1.SubmitCheckpointRequest
-	(*SubmitCheckpointResponse)(nil),    // 17: bcr.v1.SubmitCheckpointResponse
-	(*SubmitConflictRequest)(nil),       // 18: bcr.v1.SubmitConflictRequest
-	(*SubmitConflictResponse)(nil),      // 19: bcr.v1.SubmitConflictResponse
-	(*SubmitRotationRequest)(nil),       // 20: bcr.v1.SubmitRotationRequest
-	(*SubmitRotationResponse)(nil),      // 21: bcr.v1.SubmitRotationResponse
-	(*GetRegistryRequest)(nil),          // 22: bcr.v1.GetRegistryRequest
-	(*WatcherProgress)(nil),             // 23: bcr.v1.WatcherProgress
-	(*GetRegistryResponse)(nil),         // 24: bcr.v1.GetRegistryResponse
-	(*ListSeriesRequest)(nil),           // 25: bcr.v1.ListSeriesRequest
-	(*ListSeriesResponse)(nil),          // 26: bcr.v1.ListSeriesResponse
-	(*UnfreezeRecord)(nil),              // 27: bcr.v1.UnfreezeRecord
-	(*GetCheckpointRequest)(nil),        // 28: bcr.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),       // 29: bcr.v1.GetCheckpointResponse
-	(*GetBlockTimesRequest)(nil),        // 30: bcr.v1.GetBlockTimesRequest
-	(*GetBlockTimesResponse)(nil),       // 31: bcr.v1.GetBlockTimesResponse
-	(*GetClaimRequest)(nil),             // 32: bcr.v1.GetClaimRequest
-	(*GetClaimResponse)(nil),            // 33: bcr.v1.GetClaimResponse
-	(*ListClaimsRequest)(nil),           // 34: bcr.v1.ListClaimsRequest
-	(*ListClaimsResponse)(nil),          // 35: bcr.v1.ListClaimsResponse
-	(*ListMembersRequest)(nil),          // 36: bcr.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),         // 37: bcr.v1.ListMembersResponse
-	(*StreamMembersRequest)(nil),        // 38: bcr.v1.StreamMembersRequest
-	(*StreamMembersResponse)(nil),       // 39: bcr.v1.StreamMembersResponse
-	(*GetBodyRequest)(nil),              // 40: bcr.v1.GetBodyRequest
-	(*GetBodyResponse)(nil),             // 41: bcr.v1.GetBodyResponse
-	(*GetAbsenceProofRequest)(nil),      // 42: bcr.v1.GetAbsenceProofRequest
-	(*MemberProof)(nil),                 // 43: bcr.v1.MemberProof
-	(*AbsenceProof)(nil),                // 44: bcr.v1.AbsenceProof
-	(*GetAbsenceProofResponse)(nil),     // 45: bcr.v1.GetAbsenceProofResponse
-	(*GetBalanceRequest)(nil),           // 46: bcr.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),          // 47: bcr.v1.GetBalanceResponse
-	(*GetSupplyRequest)(nil),            // 48: bcr.v1.GetSupplyRequest
-	(*GetSupplyResponse)(nil),           // 49: bcr.v1.GetSupplyResponse
-	(*GetVerdictRequest)(nil),           // 50: bcr.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),          // 51: bcr.v1.GetVerdictResponse
-	(*BatchGetVerdictsRequest)(nil),     // 52: bcr.v1.BatchGetVerdictsRequest
-	(*BatchGetVerdictsResponse)(nil),    // 53: bcr.v1.BatchGetVerdictsResponse
-	(*ListVerdictClaimsRequest)(nil),    // 54: bcr.v1.ListVerdictClaimsRequest
-	(*ListVerdictClaimsResponse)(nil),   // 55: bcr.v1.ListVerdictClaimsResponse
-	(*GetGapsRequest)(nil),              // 56: bcr.v1.GetGapsRequest
-	(*GetGapsResponse)(nil),             // 57: bcr.v1.GetGapsResponse
-	(*ListRequiredMembersRequest)(nil),  // 58: bcr.v1.ListRequiredMembersRequest
-	(*ListRequiredMembersResponse)(nil), // 59: bcr.v1.ListRequiredMembersResponse
-	(*GetHistoryRequest)(nil),           // 60: bcr.v1.GetHistoryRequest
-	(*HistoryEvent)(nil),                // 61: bcr.v1.HistoryEvent
-	(*GetHistoryResponse)(nil),          // 62: bcr.v1.GetHistoryResponse
-	(*StreamVerdictsRequest)(nil),       // 63: bcr.v1.StreamVerdictsRequest
-	(*VerdictChange)(nil),               // 64: bcr.v1.VerdictChange
-	(*StreamVerdictsResponse)(nil),      // 65: bcr.v1.StreamVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),     // 66: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),    // 67: bcr.v1.GetReplicaStatusResponse
-	(*StreamDecisionsRequest)(nil),      // 68: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),     // 69: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),          // 70: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),                 // 71: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),         // 72: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),                 // 73: bcr.v1.ErrorReport
-	(*Claim)(nil),                       // 74: bcr.v1.Claim
-	(*EventProof)(nil),                  // 75: bcr.v1.EventProof
-	(*Settlement)(nil),                  // 76: bcr.v1.Settlement
-	(*Transfer)(nil),                    // 77: bcr.v1.Transfer
-	(*Watermark)(nil),                   // 78: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),            // 79: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                    // 80: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),            // 81: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                  // 82: bcr.v1.Checkpoint
-	(*Limits)(nil),                      // 83: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),          // 84: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                      // 85: bcr.v1.Series
-	(*AttestorSet)(nil),                 // 86: bcr.v1.AttestorSet
-	(*SealedClaim)(nil),                 // 87: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                    // 88: bcr.v1.ClaimStatus
-	(*Event)(nil),                       // 89: bcr.v1.Event
-	(*Position)(nil),                    // 90: bcr.v1.Position
-	(*Policy)(nil),                      // 91: bcr.v1.Policy
-	(*Verdict)(nil),                     // 92: bcr.v1.Verdict
-	(*HeightRange)(nil),                 // 93: bcr.v1.HeightRange
-	(*Scope)(nil),                       // 94: bcr.v1.Scope
-	(VerdictKind)(0),                    // 95: bcr.v1.VerdictKind
-	(VerdictReason)(0),                  // 96: bcr.v1.VerdictReason
-	(*Replica)(nil),                     // 97: bcr.v1.Replica
-	(*Cursor)(nil),                      // 98: bcr.v1.Cursor
-	(*Decision)(nil),                    // 99: bcr.v1.Decision
-	(*GetHealthRequest)(nil),            // 100: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),      // 101: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),           // 102: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),     // 103: bcr.v1.ReportReadinessResponse
+	(Renewal)(0),                        // 0: bcr.v1.Renewal
+	(EventMark)(0),                      // 1: bcr.v1.EventMark
+	(ReplicaRole)(0),                    // 2: bcr.v1.ReplicaRole
+	(*Consistency)(nil),                 // 3: bcr.v1.Consistency
+	(*MultiplexRequest)(nil),            // 4: bcr.v1.MultiplexRequest
+	(*MultiplexResponse)(nil),           // 5: bcr.v1.MultiplexResponse
+	(*CallResult)(nil),                  // 6: bcr.v1.CallResult
+	(*SubmitClaimRequest)(nil),          // 7: bcr.v1.SubmitClaimRequest
+	(*SubmitClaimResponse)(nil),         // 8: bcr.v1.SubmitClaimResponse
+	(*RefuteRequest)(nil),               // 9: bcr.v1.RefuteRequest
+	(*RefuteResponse)(nil),              // 10: bcr.v1.RefuteResponse
+	(*SubmitEvidenceRequest)(nil),       // 11: bcr.v1.SubmitEvidenceRequest
+	(*SubmitEvidenceResponse)(nil),      // 12: bcr.v1.SubmitEvidenceResponse
+	(*SubmitTransferRequest)(nil),       // 13: bcr.v1.SubmitTransferRequest
+	(*SubmitTransferResponse)(nil),      // 14: bcr.v1.SubmitTransferResponse
+	(*ReportSweepRequest)(nil),          // 15: bcr.v1.ReportSweepRequest
+	(*ReportSweepResponse)(nil),         // 16: bcr.v1.ReportSweepResponse
+	(*SubmitCheckpointRequest)(nil),     // 17: bcr.v1.SubmitCheckpointRequest
+	(*SubmitCheckpointResponse)(nil),    // 18: bcr.v1.SubmitCheckpointResponse
+	(*SubmitConflictRequest)(nil),       // 19: bcr.v1.SubmitConflictRequest
+	(*SubmitConflictResponse)(nil),      // 20: bcr.v1.SubmitConflictResponse
+	(*SubmitRotationRequest)(nil),       // 21: bcr.v1.SubmitRotationRequest
+	(*SubmitRotationResponse)(nil),      // 22: bcr.v1.SubmitRotationResponse
+	(*GetRegistryRequest)(nil),          // 23: bcr.v1.GetRegistryRequest
+	(*WatcherProgress)(nil),             // 24: bcr.v1.WatcherProgress
+	(*GetRegistryResponse)(nil),         // 25: bcr.v1.GetRegistryResponse
+	(*ListSeriesRequest)(nil),           // 26: bcr.v1.ListSeriesRequest
+	(*ListSeriesResponse)(nil),          // 27: bcr.v1.ListSeriesResponse
+	(*UnfreezeRecord)(nil),              // 28: bcr.v1.UnfreezeRecord
+	(*GetCheckpointRequest)(nil),        // 29: bcr.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 30: bcr.v1.GetCheckpointResponse
+	(*GetBlockTimesRequest)(nil),        // 31: bcr.v1.GetBlockTimesRequest
+	(*GetBlockTimesResponse)(nil),       // 32: bcr.v1.GetBlockTimesResponse
+	(*GetClaimRequest)(nil),             // 33: bcr.v1.GetClaimRequest
+	(*GetClaimResponse)(nil),            // 34: bcr.v1.GetClaimResponse
+	(*ListClaimsRequest)(nil),           // 35: bcr.v1.ListClaimsRequest
+	(*ListClaimsResponse)(nil),          // 36: bcr.v1.ListClaimsResponse
+	(*ListMembersRequest)(nil),          // 37: bcr.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),         // 38: bcr.v1.ListMembersResponse
+	(*StreamMembersRequest)(nil),        // 39: bcr.v1.StreamMembersRequest
+	(*StreamMembersResponse)(nil),       // 40: bcr.v1.StreamMembersResponse
+	(*GetBodyRequest)(nil),              // 41: bcr.v1.GetBodyRequest
+	(*GetBodyResponse)(nil),             // 42: bcr.v1.GetBodyResponse
+	(*GetAbsenceProofRequest)(nil),      // 43: bcr.v1.GetAbsenceProofRequest
+	(*MemberProof)(nil),                 // 44: bcr.v1.MemberProof
+	(*AbsenceProof)(nil),                // 45: bcr.v1.AbsenceProof
+	(*GetAbsenceProofResponse)(nil),     // 46: bcr.v1.GetAbsenceProofResponse
+	(*GetBalanceRequest)(nil),           // 47: bcr.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),          // 48: bcr.v1.GetBalanceResponse
+	(*GetSupplyRequest)(nil),            // 49: bcr.v1.GetSupplyRequest
+	(*GetSupplyResponse)(nil),           // 50: bcr.v1.GetSupplyResponse
+	(*GetVerdictRequest)(nil),           // 51: bcr.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),          // 52: bcr.v1.GetVerdictResponse
+	(*BatchGetVerdictsRequest)(nil),     // 53: bcr.v1.BatchGetVerdictsRequest
+	(*BatchGetVerdictsResponse)(nil),    // 54: bcr.v1.BatchGetVerdictsResponse
+	(*ListVerdictClaimsRequest)(nil),    // 55: bcr.v1.ListVerdictClaimsRequest
+	(*ListVerdictClaimsResponse)(nil),   // 56: bcr.v1.ListVerdictClaimsResponse
+	(*GetGapsRequest)(nil),              // 57: bcr.v1.GetGapsRequest
+	(*GetGapsResponse)(nil),             // 58: bcr.v1.GetGapsResponse
+	(*PlanClaimsRequest)(nil),           // 59: bcr.v1.PlanClaimsRequest
+	(*PlannedRange)(nil),                // 60: bcr.v1.PlannedRange
+	(*SigningContext)(nil),              // 61: bcr.v1.SigningContext
+	(*PlanClaimsResponse)(nil),          // 62: bcr.v1.PlanClaimsResponse
+	(*ListRequiredMembersRequest)(nil),  // 63: bcr.v1.ListRequiredMembersRequest
+	(*ListRequiredMembersResponse)(nil), // 64: bcr.v1.ListRequiredMembersResponse
+	(*GetHistoryRequest)(nil),           // 65: bcr.v1.GetHistoryRequest
+	(*HistoryEvent)(nil),                // 66: bcr.v1.HistoryEvent
+	(*GetHistoryResponse)(nil),          // 67: bcr.v1.GetHistoryResponse
+	(*StreamVerdictsRequest)(nil),       // 68: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),               // 69: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),      // 70: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),     // 71: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),    // 72: bcr.v1.GetReplicaStatusResponse
+	(*StreamDecisionsRequest)(nil),      // 73: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),     // 74: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),          // 75: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),                 // 76: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),         // 77: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),                 // 78: bcr.v1.ErrorReport
+	(*Claim)(nil),                       // 79: bcr.v1.Claim
+	(*EventProof)(nil),                  // 80: bcr.v1.EventProof
+	(*Settlement)(nil),                  // 81: bcr.v1.Settlement
+	(*Transfer)(nil),                    // 82: bcr.v1.Transfer
+	(*Watermark)(nil),                   // 83: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),            // 84: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                    // 85: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),            // 86: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                  // 87: bcr.v1.Checkpoint
+	(*Limits)(nil),                      // 88: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),          // 89: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                      // 90: bcr.v1.Series
+	(*AttestorSet)(nil),                 // 91: bcr.v1.AttestorSet
+	(*SealedClaim)(nil),                 // 92: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                    // 93: bcr.v1.ClaimStatus
+	(*Event)(nil),                       // 94: bcr.v1.Event
+	(*Position)(nil),                    // 95: bcr.v1.Position
+	(*Policy)(nil),                      // 96: bcr.v1.Policy
+	(*Verdict)(nil),                     // 97: bcr.v1.Verdict
+	(*HeightRange)(nil),                 // 98: bcr.v1.HeightRange
+	(*Scope)(nil),                       // 99: bcr.v1.Scope
+	(VerdictKind)(0),                    // 100: bcr.v1.VerdictKind
+	(VerdictReason)(0),                  // 101: bcr.v1.VerdictReason
+	(*Replica)(nil),                     // 102: bcr.v1.Replica
+	(*Cursor)(nil),                      // 103: bcr.v1.Cursor
+	(*Decision)(nil),                    // 104: bcr.v1.Decision
+	(*GetHealthRequest)(nil),            // 105: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),      // 106: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),           // 107: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),     // 108: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
-	5,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	73,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	74,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	75,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	76,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	75,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	77,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	78,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	79,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	79,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	79,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	80,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
-	2,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	81,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	82,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	83,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
-	23,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	84,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	2,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	85,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	82,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	27,  // 21: bcr.v1.ListSeriesResponse.unfreezes:type_name -> bcr.v1.UnfreezeRecord
-	86,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
-	2,   // 23: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	79,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	80,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
-	2,   // 26: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	87,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
-	2,   // 28: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	88,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	87,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
-	2,   // 31: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
-	2,   // 33: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	89,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
-	2,   // 35: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
-	2,   // 36: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	90,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	89,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
-	43,  // 39: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
-	43,  // 40: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
-	44,  // 41: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
-	2,   // 42: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
-	2,   // 43: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
-	2,   // 44: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	91,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	92,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	2,   // 47: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	91,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	92,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	2,   // 50: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	91,  // 51: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	2,   // 52: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	91,  // 53: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	93,  // 54: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	90,  // 55: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
-	2,   // 56: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	94,  // 57: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
-	2,   // 58: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	91,  // 59: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	89,  // 60: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	0,   // 61: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
-	61,  // 62: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	93,  // 63: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	91,  // 64: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	95,  // 65: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	96,  // 66: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	89,  // 67: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	64,  // 68: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	1,   // 69: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	97,  // 70: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	97,  // 71: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	98,  // 72: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	99,  // 73: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	71,  // 74: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	6,   // 75: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	8,   // 76: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	10,  // 77: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	12,  // 78: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	14,  // 79: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	16,  // 80: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	18,  // 81: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	20,  // 82: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	22,  // 83: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	25,  // 84: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	28,  // 85: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	30,  // 86: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	32,  // 87: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	34,  // 88: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	36,  // 89: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	38,  // 90: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	40,  // 91: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	42,  // 92: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	46,  // 93: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	48,  // 94: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	50,  // 95: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	52,  // 96: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	54,  // 97: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	56,  // 98: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	58,  // 99: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
-	60,  // 100: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	66,  // 101: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	100, // 102: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	101, // 103: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	3,   // 104: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	68,  // 105: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	63,  // 106: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	70,  // 107: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	7,   // 108: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	9,   // 109: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	11,  // 110: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	13,  // 111: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	15,  // 112: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	17,  // 113: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	19,  // 114: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	21,  // 115: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	24,  // 116: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	26,  // 117: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	29,  // 118: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	31,  // 119: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	33,  // 120: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	35,  // 121: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	37,  // 122: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	39,  // 123: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	41,  // 124: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	45,  // 125: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	47,  // 126: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	49,  // 127: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	51,  // 128: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	53,  // 129: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	55,  // 130: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	57,  // 131: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	59,  // 132: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
-	62,  // 133: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	67,  // 134: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	102, // 135: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	103, // 136: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	4,   // 137: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	69,  // 138: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	65,  // 139: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	72,  // 140: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	108, // [108:141] is the sub-list for method output_type
-	75,  // [75:108] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	6,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
+	78,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	79,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	80,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	81,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	80,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	82,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	83,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	84,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	84,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	84,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	85,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	3,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
+	86,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	87,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	88,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	24,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
+	89,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	3,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
+	90,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	87,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	28,  // 21: bcr.v1.ListSeriesResponse.unfreezes:type_name -> bcr.v1.UnfreezeRecord
+	91,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
+	3,   // 23: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
+	84,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	85,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	3,   // 26: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
+	92,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	3,   // 28: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	93,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	92,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	3,   // 31: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	94,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	3,   // 33: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	94,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	3,   // 35: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
+	3,   // 36: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
+	95,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	94,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	44,  // 39: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
+	44,  // 40: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
+	45,  // 41: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
+	3,   // 42: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
+	3,   // 43: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
+	3,   // 44: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	97,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	3,   // 47: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	97,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	3,   // 50: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 51: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	3,   // 52: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 53: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	98,  // 54: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	95,  // 55: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	3,   // 56: bcr.v1.PlanClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 57: bcr.v1.PlanClaimsRequest.policy:type_name -> bcr.v1.Policy
+	0,   // 58: bcr.v1.PlanClaimsRequest.renewal:type_name -> bcr.v1.Renewal
+	88,  // 59: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
+	60,  // 60: bcr.v1.PlanClaimsResponse.ranges:type_name -> bcr.v1.PlannedRange
+	61,  // 61: bcr.v1.PlanClaimsResponse.context:type_name -> bcr.v1.SigningContext
+	3,   // 62: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	99,  // 63: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
+	3,   // 64: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 65: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	94,  // 66: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	1,   // 67: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
+	66,  // 68: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	98,  // 69: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	96,  // 70: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	100, // 71: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	101, // 72: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	94,  // 73: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	69,  // 74: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	2,   // 75: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	102, // 76: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	102, // 77: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	103, // 78: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	104, // 79: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	76,  // 80: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	7,   // 81: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	9,   // 82: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	11,  // 83: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	13,  // 84: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	15,  // 85: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	17,  // 86: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	19,  // 87: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	21,  // 88: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	23,  // 89: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	26,  // 90: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	29,  // 91: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	31,  // 92: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	33,  // 93: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	35,  // 94: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	37,  // 95: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	39,  // 96: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	41,  // 97: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	43,  // 98: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	47,  // 99: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	49,  // 100: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	51,  // 101: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	53,  // 102: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	55,  // 103: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	57,  // 104: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	59,  // 105: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
+	63,  // 106: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
+	65,  // 107: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	71,  // 108: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	105, // 109: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	106, // 110: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	4,   // 111: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	73,  // 112: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	68,  // 113: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	75,  // 114: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	8,   // 115: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	10,  // 116: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	12,  // 117: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	14,  // 118: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	16,  // 119: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	18,  // 120: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	20,  // 121: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	22,  // 122: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	25,  // 123: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	27,  // 124: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	30,  // 125: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	32,  // 126: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	34,  // 127: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	36,  // 128: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	38,  // 129: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	40,  // 130: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	42,  // 131: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	46,  // 132: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	48,  // 133: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	50,  // 134: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	52,  // 135: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	54,  // 136: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	56,  // 137: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	58,  // 138: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	62,  // 139: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
+	64,  // 140: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
+	67,  // 141: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	72,  // 142: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	107, // 143: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	108, // 144: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	5,   // 145: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	74,  // 146: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	70,  // 147: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	77,  // 148: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	115, // [115:149] is the sub-list for method output_type
+	81,  // [81:115] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -5552,14 +6053,15 @@ func file_bcr_v1_registry_proto_init() {
 	file_bcr_v1_registry_proto_msgTypes[28].OneofWrappers = []any{}
 	file_bcr_v1_registry_proto_msgTypes[29].OneofWrappers = []any{}
 	file_bcr_v1_registry_proto_msgTypes[32].OneofWrappers = []any{}
-	file_bcr_v1_registry_proto_msgTypes[57].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[56].OneofWrappers = []any{}
+	file_bcr_v1_registry_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   71,
+			NumEnums:      3,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -102,6 +102,9 @@ const (
 	RegistryServiceListVerdictClaimsProcedure = "/bcr.v1.RegistryService/ListVerdictClaims"
 	// RegistryServiceGetGapsProcedure is the fully-qualified name of the RegistryService's GetGaps RPC.
 	RegistryServiceGetGapsProcedure = "/bcr.v1.RegistryService/GetGaps"
+	// RegistryServicePlanClaimsProcedure is the fully-qualified name of the RegistryService's
+	// PlanClaims RPC.
+	RegistryServicePlanClaimsProcedure = "/bcr.v1.RegistryService/PlanClaims"
 	// RegistryServiceListRequiredMembersProcedure is the fully-qualified name of the RegistryService's
 	// ListRequiredMembers RPC.
 	RegistryServiceListRequiredMembersProcedure = "/bcr.v1.RegistryService/ListRequiredMembers"
@@ -170,6 +173,8 @@ type RegistryServiceClient interface {
 	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
 	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
+	// Returns the claims that an account should make so that a wallet meets a policy, and all that it needs to sign them.
+	PlanClaims(context.Context, *v1.PlanClaimsRequest) (*v1.PlanClaimsResponse, error)
 	// Returns the events of a scope that are already proven. A claim that omits one is false, so call it between
 	// SourceService.PrepareClaim and the signature.
 	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
@@ -364,6 +369,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		planClaims: connect.NewClient[v1.PlanClaimsRequest, v1.PlanClaimsResponse](
+			httpClient,
+			baseURL+RegistryServicePlanClaimsProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("PlanClaims")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listRequiredMembers: connect.NewClient[v1.ListRequiredMembersRequest, v1.ListRequiredMembersResponse](
 			httpClient,
 			baseURL+RegistryServiceListRequiredMembersProcedure,
@@ -452,6 +464,7 @@ type registryServiceClient struct {
 	batchGetVerdicts    *connect.Client[v1.BatchGetVerdictsRequest, v1.BatchGetVerdictsResponse]
 	listVerdictClaims   *connect.Client[v1.ListVerdictClaimsRequest, v1.ListVerdictClaimsResponse]
 	getGaps             *connect.Client[v1.GetGapsRequest, v1.GetGapsResponse]
+	planClaims          *connect.Client[v1.PlanClaimsRequest, v1.PlanClaimsResponse]
 	listRequiredMembers *connect.Client[v1.ListRequiredMembersRequest, v1.ListRequiredMembersResponse]
 	getHistory          *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	getReplicaStatus    *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
@@ -675,6 +688,15 @@ func (c *registryServiceClient) GetGaps(ctx context.Context, req *v1.GetGapsRequ
 	return nil, err
 }
 
+// PlanClaims calls bcr.v1.RegistryService.PlanClaims.
+func (c *registryServiceClient) PlanClaims(ctx context.Context, req *v1.PlanClaimsRequest) (*v1.PlanClaimsResponse, error) {
+	response, err := c.planClaims.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListRequiredMembers calls bcr.v1.RegistryService.ListRequiredMembers.
 func (c *registryServiceClient) ListRequiredMembers(ctx context.Context, req *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error) {
 	response, err := c.listRequiredMembers.CallUnary(ctx, connect.NewRequest(req))
@@ -779,6 +801,8 @@ type RegistryServiceHandler interface {
 	// Returns what series and a wallet's final and open claims leave uncovered up to the policy's target, whatever events
 	// they hold.
 	GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error)
+	// Returns the claims that an account should make so that a wallet meets a policy, and all that it needs to sign them.
+	PlanClaims(context.Context, *v1.PlanClaimsRequest) (*v1.PlanClaimsResponse, error)
 	// Returns the events of a scope that are already proven. A claim that omits one is false, so call it between
 	// SourceService.PrepareClaim and the signature.
 	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
@@ -969,6 +993,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServicePlanClaimsHandler := connect.NewUnaryHandlerSimple(
+		RegistryServicePlanClaimsProcedure,
+		svc.PlanClaims,
+		connect.WithSchema(registryServiceMethods.ByName("PlanClaims")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceListRequiredMembersHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceListRequiredMembersProcedure,
 		svc.ListRequiredMembers,
@@ -1078,6 +1109,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListVerdictClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceGetGapsProcedure:
 			registryServiceGetGapsHandler.ServeHTTP(w, r)
+		case RegistryServicePlanClaimsProcedure:
+			registryServicePlanClaimsHandler.ServeHTTP(w, r)
 		case RegistryServiceListRequiredMembersProcedure:
 			registryServiceListRequiredMembersHandler.ServeHTTP(w, r)
 		case RegistryServiceGetHistoryProcedure:
@@ -1199,6 +1232,10 @@ func (UnimplementedRegistryServiceHandler) ListVerdictClaims(context.Context, *v
 
 func (UnimplementedRegistryServiceHandler) GetGaps(context.Context, *v1.GetGapsRequest) (*v1.GetGapsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetGaps is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) PlanClaims(context.Context, *v1.PlanClaimsRequest) (*v1.PlanClaimsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.PlanClaims is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error) {

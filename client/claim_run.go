@@ -1,0 +1,128 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// claimRun proves, checks, signs and seals the claims of one call, one after another.
+type claimRun struct {
+	*Account
+	sources *SourceSet
+	// signing was read before the first call of a source.
+	signing             signingContext
+	windowMs            uint64
+	getBond             func(membersSize int) uint64
+	mayOmitProvenEvents bool
+	// firstUnseenSequence, unless 0, makes the next seal conditional.
+	firstUnseenSequence uint64
+	seals               []*bcrv1.SubmitClaimResponse
+}
+
+// claimScope seals claims over adjacent ranges that cover scope. It returns ErrRenewalDeferred instead if the first would have
+// fewer than minMemberCount members.
+func (r *claimRun) claimScope(ctx context.Context, scope claim.Scope, minMemberCount uint32) error {
+	for previous := (*claim.Claim)(nil); ; minMemberCount = 0 {
+		sealed, err := r.sealFirstClaim(ctx, scope, func(statement *claim.Claim) error {
+			if statement.MemberCount < minMemberCount {
+				return ErrRenewalDeferred
+			}
+			if previous != nil && previous.MemberCount+statement.MemberCount <= claim.MaxMembers {
+				return fmt.Errorf("the source split the range at height %d without need, which would lock another bond", scope.FromHeight)
+			}
+			return nil
+		})
+		if err != nil || sealed.ThroughHeight == scope.ThroughHeight {
+			return err
+		}
+		previous, scope.FromHeight = sealed, sealed.ThroughHeight+1
+	}
+}
+
+// sealFirstClaim seals a claim from the first height of scope, unless checkSize refuses it. It turns to the next source if one
+// omits a proven event, or gives an invalid proof.
+func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkSize func(*claim.Claim) error) (*claim.Claim, error) {
+	var requiredPositions []claim.Bound // It is empty until a source has omitted a proven event.
+	for refusalCount := 0; ; {
+		statement := claim.Claim{Scope: scope, WindowMs: r.windowMs}
+		provenMembers, prover, err := r.prepareClaim(ctx, &statement, requiredPositions)
+		if err != nil {
+			return nil, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
+		}
+		hasOmission := false
+		if !r.mayOmitProvenEvents {
+			hasOmission, err = r.client.detectOmission(ctx, &statement.Scope, provenMembers)
+		}
+		if hasOmission {
+			// The next source may split scope at another height, so all of its events are required.
+			if requiredPositions, err = r.client.listRequiredMembers(ctx, &scope); err == nil {
+				continue
+			}
+		}
+		if err := cmp.Or(err, checkSize(&statement)); err != nil {
+			return nil, err
+		}
+		statement.Bond = r.getBond(claim.ProvenMembers(provenMembers).GetMembersSize())
+		seal, err := r.signAndSeal(ctx, submission{statement, provenMembers, r.signing, r.mayOmitProvenEvents, r.firstUnseenSequence})
+		if IsProofRefusal(err) {
+			prover.ReportWrongAnswer()
+			if refusalCount++; refusalCount < len(r.sources.sources) {
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if r.seals = append(r.seals, seal); r.firstUnseenSequence != 0 {
+			r.firstUnseenSequence = seal.GetSequence() + 1
+		}
+		return &statement, nil
+	}
+}
+
+// prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
+// the range. It also returns the source that proved the members. A source that omits one of requiredPositions has failed.
+func (r *claimRun) prepareClaim(ctx context.Context, statement *claim.Claim, requiredPositions []claim.Bound) (provenMembers []byte, _ Source, _ error) {
+	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
+	type preparation struct {
+		claim.Claim
+		provenMembers []byte
+	}
+	prepareWith := func(ctx context.Context, source Source) (preparation, error) {
+		response, err := source.PrepareClaim(ctx, request)
+		if err != nil {
+			return preparation{}, err
+		}
+		prepared, err := claim.FromProto(response.GetClaim())
+		if err != nil {
+			return preparation{}, fmt.Errorf("the source returned an invalid claim: %w", err)
+		}
+		if prepared.ThroughHeight < statement.FromHeight || prepared.ThroughHeight > statement.ThroughHeight {
+			return preparation{}, fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
+		}
+		prepared.FromHeight = statement.FromHeight
+		return preparation{prepared, response.GetProvenMembers()}, checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
+	}
+	prepared, source, err := CallSourcesWithTimeout(ctx, r.sources, searchBlockCount, prepareWith)
+	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(r.client.config.RetryTimeout)
+	for isSourceBusyOrBehind(err) && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
+		prepared, source, err = CallSourcesWithTimeout(ctx, r.sources, searchBlockCount, prepareWith)
+	}
+	if err != nil {
+		return nil, source, err
+	}
+	statement.ThroughHeight, statement.MemberCount, statement.MembersRoot = prepared.ThroughHeight, prepared.MemberCount, prepared.MembersRoot
+	return prepared.provenMembers, source, nil
+}
+
+func isSourceBusyOrBehind(err error) bool {
+	reason := apierror.ReasonOf(err)
+	return reason == apierror.Overloaded || reason == apierror.HeadersMissing || reason == apierror.RangeNotCovered
+}
