@@ -108,13 +108,9 @@ func (c *Client) ListHeights(ctx context.Context, scope claim.Scope, limit index
 	if err != nil {
 		return nil, err
 	}
-	heights, counts := response.GetHeights(), response.GetCounts()
-	var blocks []index.HeightCount
-	for i, height := range heights {
-		if len(counts) != len(heights) || height < scope.FromHeight || height > scope.ThroughHeight || i > 0 && height <= heights[i-1] {
-			return nil, c.newMalformedError("list of heights")
-		}
-		blocks = append(blocks, index.HeightCount{Height: height, Count: counts[i]})
+	blocks, isValid := index.JoinHeightCounts(&scope, response.GetHeights(), response.GetCounts())
+	if !isValid {
+		return nil, c.newMalformedError("list of heights")
 	}
 	return blocks, nil
 }

@@ -36,17 +36,26 @@ func NewHandler(reader *index.Reader, monitor *index.Monitor, config admission.C
 }
 
 // CountEvents runs on a worker, which bounds the requests whose filters are decoded at one time.
-func (h *handler) CountEvents(ctx context.Context, request *bcrv1.CountEventsRequest) (*bcrv1.CountEventsResponse, error) {
-	return admission.RunOnWorker(ctx, func() (*bcrv1.CountEventsResponse, error) { return h.countBatch(ctx, request) })
+func (h *handler) CountEvents(ctx context.Context, request *bcrv1.CountEventsRequest) (response *bcrv1.CountEventsResponse, err error) {
+	err = admission.RunBlockingTask(ctx, func(_ func() error, suspend admission.Suspender) error {
+		response, err = h.countBatch(ctx, request, suspend)
+		return err
+	})
+	return response, err
 }
 
-func (h *handler) countBatch(ctx context.Context, request *bcrv1.CountEventsRequest) (*bcrv1.CountEventsResponse, error) {
+func (h *handler) countBatch(ctx context.Context, request *bcrv1.CountEventsRequest, suspend admission.Suspender) (*bcrv1.CountEventsResponse, error) {
 	scopes, err := decodeBatch(request)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]index.CountResult, len(scopes))
-	h.monitor.CountEvents(index.WithSharedCounts(ctx), scopes, results)
+	countEvents := func() { h.monitor.CountEvents(index.WithSharedCounts(ctx), scopes, results) }
+	if forwarder, canForward := h.monitor.Index.(Forwarder); !canForward || !forwarder.IsForwarded(scopes) {
+		countEvents()
+	} else if err := suspend(countEvents); err != nil {
+		return nil, err
+	}
 	response := &bcrv1.CountEventsResponse{Counts: make([]uint64, len(results)), AttestorEpoch: math.MaxUint64}
 	for i, result := range results {
 		response.Counts[i] = result.Count
@@ -78,11 +87,8 @@ func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsReq
 	if err != nil {
 		return nil, err
 	}
-	response := &bcrv1.ListHeightsResponse{Heights: make([]uint64, len(blocks)), Counts: make([]uint32, len(blocks))}
-	for i, block := range blocks {
-		response.Heights[i], response.Counts[i] = block.Height, block.Count
-	}
-	return response, nil
+	heights, counts := index.SplitHeightCounts(blocks)
+	return &bcrv1.ListHeightsResponse{Heights: heights, Counts: counts}, nil
 }
 
 func (h *handler) GetCoverage(context.Context, *bcrv1.GetCoverageRequest) (*bcrv1.GetCoverageResponse, error) {

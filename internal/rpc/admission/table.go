@@ -142,7 +142,10 @@ var table = []*limits{claims, {
 }, {
 	// The calls between the shards of a source. Each class waits for no other shard, so a caller may hold a slot of its own.
 	name: "shard_bulk", capacityBytes: 512 * mib, overheadBytes: 32 * kib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true,
-	procedures: []string{api.ShardServiceProveMembersProcedure, api.ShardServiceReadBlocksProcedure},
+	procedures: []string{
+		api.ShardServiceProveMembersProcedure, api.ShardServiceBatchProveMembersProcedure, api.ShardServiceBatchListHeightsProcedure,
+		api.ShardServiceReadBlocksProcedure,
+	},
 }, {
 	name: "shard_evidence", capacityBytes: 208 * mib, overheadBytes: 32 * kib, maxRequestBytes: kib, workers: refutationWorkers, hasLargeResponses: true,
 	procedures: []string{api.ShardServiceReadBlockProcedure, api.ShardServiceReadHeadersProcedure},

@@ -67,11 +67,7 @@ func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCo
 	if err != nil {
 		return nil, err
 	}
-	var eventCount uint32
-	for _, entry := range heights {
-		eventCount += entry.Count
-	}
-	if eventCount > claim.MaxMembers {
+	if index.SumCounts(heights) > claim.MaxMembers {
 		excess := heights[len(heights)-1]
 		if excess.Height == statement.FromHeight {
 			return nil, apierror.New(apierror.TooManyMembers, "block %d alone has %d events in the scope; the limit is %d, so narrow the filter",

@@ -27,6 +27,16 @@ func (p *Prover) ProveHeldMembers(ctx context.Context, scope claim.Scope, blocks
 	return members.CompressedMembers(), nil
 }
 
+// ProveOnCallersWorker is ProveHeldMembers for a few members, and a caller that holds one of p.Workers.
+func (p *Prover) ProveOnCallersWorker(scope claim.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
+	members := takeBuilder(&p.taskBuilders)
+	defer p.taskBuilders.Put(members)
+	if err := p.Groups.ProveMembers(members, groups.NewQuery(scope), blocks); err != nil {
+		return nil, err
+	}
+	return members.CompressedMembers(), nil
+}
+
 // proveOnShards adds the events of scope in blocks to members. It calls only the shards that hold one of those blocks.
 func (p *Prover) proveOnShards(ctx context.Context, members *memberproof.Builder, scope claim.Scope, blocks []index.HeightCount) error {
 	layout, heldHeight := p.Headers.GetLayout(), p.Headers.GetHeldHeight()
@@ -45,6 +55,7 @@ func (p *Prover) proveOnShards(ctx context.Context, members *memberproof.Builder
 		blocksByShard[shardIndex] = append(blocksByShard[shardIndex], block)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	encodedScope := scope.ToEncodedProto()
 	for shardIndex, shardBlocks := range blocksByShard {
 		switch {
 		case len(shardBlocks) == 0:
@@ -60,7 +71,7 @@ func (p *Prover) proveOnShards(ctx context.Context, members *memberproof.Builder
 			hasher := leafHashers.Get().(*leafhash.Hasher)
 			defer leafHashers.Put(hasher)
 			group.Go(func() error {
-				compressed, err := p.Peers.ProveMembers(ctx, scope, shardBlocks)
+				compressed, err := p.Peers.ProveMembers(ctx, encodedScope, shardBlocks)
 				if err != nil {
 					return err
 				}

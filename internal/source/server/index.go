@@ -45,6 +45,14 @@ func newDividedIndex(served *source.Source, own index.Index) *dividedIndex {
 	return &dividedIndex{ShardSet: index.NewShardSet(parts), source: served, linked: cache.New[[2]ledger.Checkpoint, struct{}](maxLinkedCheckpoints)}
 }
 
+// IsForwarded implements remote.Forwarder.
+func (x *dividedIndex) IsForwarded(scopes []claim.Scope) bool {
+	layout := x.source.Headers.GetLayout()
+	return slices.ContainsFunc(scopes, func(scope claim.Scope) bool {
+		return segment.SelectShard(scope.Subject, layout.ShardCount) != layout.ShardIndex
+	})
+}
+
 // CountEvents implements index.Index.
 func (x *dividedIndex) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
 	x.ShardSet.CountEvents(ctx, scopes, results)
@@ -136,6 +144,13 @@ func (x *peerIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 
 // ListHeights implements index.Index.
 func (x *peerIndex) ListHeights(ctx context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
+	response, err := x.peers.ListHeightsInBatch(ctx, x.shardIndex, scope, limit)
+	if err != nil {
+		return nil, err
+	}
+	if blocks, isValid := index.JoinHeightCounts(&scope, response.GetHeights(), response.GetCounts()); response != nil && isValid {
+		return blocks, nil
+	}
 	return shard.CallReplicas(ctx, x.peers, x.shardIndex, 0, func(ctx context.Context, url string) ([]index.HeightCount, error) {
 		return x.clientsByURL[url].ListHeights(ctx, scope, limit)
 	})

@@ -21,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/prover"
+	"github.com/wuyan-lending/bcr/internal/source/shard"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -48,10 +49,11 @@ func (s *service) newHandler(metrics *prometheus.Registry) http.Handler {
 	refusals.WithLabelValues("bulk")
 	refusals.WithLabelValues("omission")
 	config := admission.Config{IsDesignated: s.source.IsDesignated, Audience: s.source.Headers.Source().ID, SeparatesHosts: true}
-	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.wholeIndex, config))
 	if s.source.Peers != nil {
+		config.Middleware = shard.ForwardCredential
 		mux.Handle(remote.NewForwardedHandler(s.source.Index.Reader, s.monitor, config))
 	}
+	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.wholeIndex, config))
 	config.Metrics, config.CountRefusal = metrics, func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() }
 	gate := admission.NewGate(config)
 	mux.Handle(gate.WrapService(bcrv1connect.NewSourceServiceHandler(monitoredService{s}, httpserver.WithDefaults())))

@@ -7,9 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
-	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -103,39 +101,4 @@ func (s shardService) ReadBlocks(ctx context.Context, request *bcrv1.ReadBlocksR
 	}
 	blocks, err := s.packHeldBlocks(ctx, heights.From, heights.Through)
 	return &bcrv1.ReadBlocksResponse{Blocks: blocks}, err
-}
-
-func (s shardService) ProveMembers(ctx context.Context, request *bcrv1.ProveMembersRequest) (*bcrv1.ProveMembersResponse, error) {
-	scope, err := admission.ParseOnWorker(ctx, claim.ScopeFromProto, request.GetScope())
-	if err != nil {
-		return nil, err
-	}
-	blocks, err := s.parseBlocks(scope, request.GetHeights(), request.GetCounts())
-	if err != nil {
-		return nil, err
-	}
-	provenMembers, err := s.getBulkProver(ctx).ProveHeldMembers(ctx, scope, blocks)
-	return &bcrv1.ProveMembersResponse{ProvenMembers: provenMembers}, err
-}
-
-// parseBlocks returns an error unless heights are ascending, attested, owned and in scope, and counts fit one claim.
-func (s shardService) parseBlocks(scope claim.Scope, heights []uint64, counts []uint32) ([]index.HeightCount, error) {
-	if len(heights) == 0 || len(heights) != len(counts) {
-		return nil, apierror.New(apierror.InvalidArgument, "there are %d heights and %d counts; expected the same positive number", len(heights), len(counts))
-	}
-	if err := cmp.Or(scope.CheckAttested(s.source.Headers.Source(), scope.ThroughHeight), s.source.CheckAttested(heights[len(heights)-1])); err != nil {
-		return nil, err
-	}
-	blocks, memberCount := make([]index.HeightCount, len(heights)), uint64(0)
-	for i, height := range heights {
-		memberCount += uint64(counts[i])
-		if height < scope.FromHeight || height > scope.ThroughHeight || i > 0 && height <= heights[i-1] || counts[i] == 0 || memberCount > claim.MaxMembers {
-			return nil, apierror.New(apierror.InvalidArgument, "height %d is out of order or scope, or its count %d is 0 or exceeds the limit", height, counts[i])
-		}
-		if err := s.checkOwned(height); err != nil {
-			return nil, err
-		}
-		blocks[i] = index.HeightCount{Height: height, Count: counts[i]}
-	}
-	return blocks, nil
 }

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -48,6 +47,7 @@ type Peers struct {
 	layout   stripe.Layout
 	// replicas has the replicas of each shard, in order of preference.
 	replicas      []*client.SourceSet
+	batchers      []*claimBatchers
 	servicesByURL map[string]bcrv1connect.ShardServiceClient
 	logger        *slog.Logger
 	warnings      rate.Sometimes
@@ -67,21 +67,22 @@ func NewPeers(sourceID common.Hash, layout stripe.Layout, urls []string, caCerti
 		return nil, err
 	}
 	peers := &Peers{
-		HTTPClient: httpClient, sourceID: sourceID, layout: layout, servicesByURL: map[string]bcrv1connect.ShardServiceClient{},
+		HTTPClient: credentialClient{httpClient}, sourceID: sourceID, layout: layout, servicesByURL: map[string]bcrv1connect.ShardServiceClient{},
 		logger: logger, warnings: rate.Sometimes{Interval: warningInterval},
 	}
 	urlsByShard := make([][]string, shardCount)
 	for i, url := range urls {
 		urlsByShard[i%shardCount] = append(urlsByShard[i%shardCount], url)
-		peers.servicesByURL[url] = bcrv1connect.NewShardServiceClient(httpClient, url,
+		peers.servicesByURL[url] = bcrv1connect.NewShardServiceClient(peers.HTTPClient, url,
 			client.WithDefaults(), connect.WithCodec(protosize.Responses), connect.WithReadMaxBytes(maxResponseBytes))
 	}
-	for _, shardURLs := range urlsByShard {
+	for shardIndex, shardURLs := range urlsByShard {
 		replicas, err := client.NewSources(shardURLs, caCertificate)
 		if err != nil {
 			return nil, err
 		}
 		peers.replicas = append(peers.replicas, client.NewSourceSet(replicas...))
+		peers.batchers = append(peers.batchers, peers.newClaimBatchers(uint32(shardIndex)))
 	}
 	return peers, nil
 }
@@ -190,14 +191,4 @@ func (p *Peers) FetchBlocks(ctx context.Context, fromHeight, throughHeight uint6
 	request := &bcrv1.ReadBlocksRequest{Range: p.newRange(fromHeight, throughHeight)}
 	response, err := callOwner(ctx, p, fromHeight, throughHeight-fromHeight, bcrv1connect.ShardServiceClient.ReadBlocks, request)
 	return response.GetBlocks(), err
-}
-
-// ProveMembers returns the events of scope in blocks, which have one owner, in the compressed form.
-func (p *Peers) ProveMembers(ctx context.Context, scope claim.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
-	request := &bcrv1.ProveMembersRequest{Scope: scope.ToEncodedProto(), Heights: make([]uint64, len(blocks)), Counts: make([]uint32, len(blocks))}
-	for i, block := range blocks {
-		request.Heights[i], request.Counts[i] = block.Height, block.Count
-	}
-	response, err := callOwner(ctx, p, blocks[0].Height, uint64(len(blocks)), bcrv1connect.ShardServiceClient.ProveMembers, request)
-	return response.GetProvenMembers(), err
 }

@@ -669,11 +669,207 @@ func (x *ProveMembersResponse) GetProvenMembers() []byte {
 	return nil
 }
 
+type BatchProveMembersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64, of at most 128 members each.
+	Requests      []*ProveMembersRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchProveMembersRequest) Reset() {
+	*x = BatchProveMembersRequest{}
+	mi := &file_bcr_v1_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchProveMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchProveMembersRequest) ProtoMessage() {}
+
+func (x *BatchProveMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchProveMembersRequest.ProtoReflect.Descriptor instead.
+func (*BatchProveMembersRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchProveMembersRequest) GetRequests() []*ProveMembersRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type BatchProveMembersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both have an element for each request. The caller repeats a failed request alone.
+	Responses     []*ProveMembersResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	Succeeded     []bool                  `protobuf:"varint,2,rep,packed,name=succeeded,proto3" json:"succeeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchProveMembersResponse) Reset() {
+	*x = BatchProveMembersResponse{}
+	mi := &file_bcr_v1_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchProveMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchProveMembersResponse) ProtoMessage() {}
+
+func (x *BatchProveMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchProveMembersResponse.ProtoReflect.Descriptor instead.
+func (*BatchProveMembersResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BatchProveMembersResponse) GetResponses() []*ProveMembersResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
+func (x *BatchProveMembersResponse) GetSucceeded() []bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return nil
+}
+
+type BatchListHeightsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64, with an event_limit of at most 10,001 each.
+	Requests      []*ListHeightsRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchListHeightsRequest) Reset() {
+	*x = BatchListHeightsRequest{}
+	mi := &file_bcr_v1_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchListHeightsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchListHeightsRequest) ProtoMessage() {}
+
+func (x *BatchListHeightsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchListHeightsRequest.ProtoReflect.Descriptor instead.
+func (*BatchListHeightsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BatchListHeightsRequest) GetRequests() []*ListHeightsRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type BatchListHeightsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in BatchProveMembersResponse.
+	Responses     []*ListHeightsResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	Succeeded     []bool                 `protobuf:"varint,2,rep,packed,name=succeeded,proto3" json:"succeeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchListHeightsResponse) Reset() {
+	*x = BatchListHeightsResponse{}
+	mi := &file_bcr_v1_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchListHeightsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchListHeightsResponse) ProtoMessage() {}
+
+func (x *BatchListHeightsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchListHeightsResponse.ProtoReflect.Descriptor instead.
+func (*BatchListHeightsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BatchListHeightsResponse) GetResponses() []*ListHeightsResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
+func (x *BatchListHeightsResponse) GetSucceeded() []bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return nil
+}
+
 var File_bcr_v1_shard_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x12bcr/v1/shard.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xb8\x01\n" +
+	"\x12bcr/v1/shard.proto\x12\x06bcr.v1\x1a\x12bcr/v1/index.proto\x1a\x12bcr/v1/types.proto\"\xb8\x01\n" +
 	"\vStripeRange\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\fR\bsourceId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -711,7 +907,17 @@ const file_bcr_v1_shard_proto_rawDesc = "" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x16\n" +
 	"\x06counts\x18\x03 \x03(\rR\x06counts\"=\n" +
 	"\x14ProveMembersResponse\x12%\n" +
-	"\x0eproven_members\x18\x01 \x01(\fR\rprovenMembers2\xa6\x03\n" +
+	"\x0eproven_members\x18\x01 \x01(\fR\rprovenMembers\"S\n" +
+	"\x18BatchProveMembersRequest\x127\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.bcr.v1.ProveMembersRequestR\brequests\"u\n" +
+	"\x19BatchProveMembersResponse\x12:\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1c.bcr.v1.ProveMembersResponseR\tresponses\x12\x1c\n" +
+	"\tsucceeded\x18\x02 \x03(\bR\tsucceeded\"Q\n" +
+	"\x17BatchListHeightsRequest\x126\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.bcr.v1.ListHeightsRequestR\brequests\"s\n" +
+	"\x18BatchListHeightsResponse\x129\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1b.bcr.v1.ListHeightsResponseR\tresponses\x12\x1c\n" +
+	"\tsucceeded\x18\x02 \x03(\bR\tsucceeded2\xd7\x04\n" +
 	"\fShardService\x12@\n" +
 	"\tGetStripe\x12\x18.bcr.v1.GetStripeRequest\x1a\x19.bcr.v1.GetStripeResponse\x12:\n" +
 	"\aGetRuns\x12\x16.bcr.v1.GetRunsRequest\x1a\x17.bcr.v1.GetRunsResponse\x12F\n" +
@@ -719,7 +925,9 @@ const file_bcr_v1_shard_proto_rawDesc = "" +
 	"\tReadBlock\x12\x18.bcr.v1.ReadBlockRequest\x1a\x19.bcr.v1.ReadBlockResponse\x12C\n" +
 	"\n" +
 	"ReadBlocks\x12\x19.bcr.v1.ReadBlocksRequest\x1a\x1a.bcr.v1.ReadBlocksResponse\x12I\n" +
-	"\fProveMembers\x12\x1b.bcr.v1.ProveMembersRequest\x1a\x1c.bcr.v1.ProveMembersResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\fProveMembers\x12\x1b.bcr.v1.ProveMembersRequest\x1a\x1c.bcr.v1.ProveMembersResponse\x12X\n" +
+	"\x11BatchProveMembers\x12 .bcr.v1.BatchProveMembersRequest\x1a!.bcr.v1.BatchProveMembersResponse\x12U\n" +
+	"\x10BatchListHeights\x12\x1f.bcr.v1.BatchListHeightsRequest\x1a .bcr.v1.BatchListHeightsResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_shard_proto_rawDescOnce sync.Once
@@ -733,22 +941,28 @@ func file_bcr_v1_shard_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_shard_proto_rawDescData
 }
 
-var file_bcr_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_bcr_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_bcr_v1_shard_proto_goTypes = []any{
-	(*StripeRange)(nil),          // 0: bcr.v1.StripeRange
-	(*GetStripeRequest)(nil),     // 1: bcr.v1.GetStripeRequest
-	(*GetStripeResponse)(nil),    // 2: bcr.v1.GetStripeResponse
-	(*GetRunsRequest)(nil),       // 3: bcr.v1.GetRunsRequest
-	(*GetRunsResponse)(nil),      // 4: bcr.v1.GetRunsResponse
-	(*ReadHeadersRequest)(nil),   // 5: bcr.v1.ReadHeadersRequest
-	(*ReadHeadersResponse)(nil),  // 6: bcr.v1.ReadHeadersResponse
-	(*ReadBlockRequest)(nil),     // 7: bcr.v1.ReadBlockRequest
-	(*ReadBlockResponse)(nil),    // 8: bcr.v1.ReadBlockResponse
-	(*ReadBlocksRequest)(nil),    // 9: bcr.v1.ReadBlocksRequest
-	(*ReadBlocksResponse)(nil),   // 10: bcr.v1.ReadBlocksResponse
-	(*ProveMembersRequest)(nil),  // 11: bcr.v1.ProveMembersRequest
-	(*ProveMembersResponse)(nil), // 12: bcr.v1.ProveMembersResponse
-	(*Scope)(nil),                // 13: bcr.v1.Scope
+	(*StripeRange)(nil),               // 0: bcr.v1.StripeRange
+	(*GetStripeRequest)(nil),          // 1: bcr.v1.GetStripeRequest
+	(*GetStripeResponse)(nil),         // 2: bcr.v1.GetStripeResponse
+	(*GetRunsRequest)(nil),            // 3: bcr.v1.GetRunsRequest
+	(*GetRunsResponse)(nil),           // 4: bcr.v1.GetRunsResponse
+	(*ReadHeadersRequest)(nil),        // 5: bcr.v1.ReadHeadersRequest
+	(*ReadHeadersResponse)(nil),       // 6: bcr.v1.ReadHeadersResponse
+	(*ReadBlockRequest)(nil),          // 7: bcr.v1.ReadBlockRequest
+	(*ReadBlockResponse)(nil),         // 8: bcr.v1.ReadBlockResponse
+	(*ReadBlocksRequest)(nil),         // 9: bcr.v1.ReadBlocksRequest
+	(*ReadBlocksResponse)(nil),        // 10: bcr.v1.ReadBlocksResponse
+	(*ProveMembersRequest)(nil),       // 11: bcr.v1.ProveMembersRequest
+	(*ProveMembersResponse)(nil),      // 12: bcr.v1.ProveMembersResponse
+	(*BatchProveMembersRequest)(nil),  // 13: bcr.v1.BatchProveMembersRequest
+	(*BatchProveMembersResponse)(nil), // 14: bcr.v1.BatchProveMembersResponse
+	(*BatchListHeightsRequest)(nil),   // 15: bcr.v1.BatchListHeightsRequest
+	(*BatchListHeightsResponse)(nil),  // 16: bcr.v1.BatchListHeightsResponse
+	(*Scope)(nil),                     // 17: bcr.v1.Scope
+	(*ListHeightsRequest)(nil),        // 18: bcr.v1.ListHeightsRequest
+	(*ListHeightsResponse)(nil),       // 19: bcr.v1.ListHeightsResponse
 }
 var file_bcr_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: bcr.v1.GetStripeRequest.range:type_name -> bcr.v1.StripeRange
@@ -756,24 +970,32 @@ var file_bcr_v1_shard_proto_depIdxs = []int32{
 	0,  // 2: bcr.v1.ReadHeadersRequest.range:type_name -> bcr.v1.StripeRange
 	0,  // 3: bcr.v1.ReadBlockRequest.range:type_name -> bcr.v1.StripeRange
 	0,  // 4: bcr.v1.ReadBlocksRequest.range:type_name -> bcr.v1.StripeRange
-	13, // 5: bcr.v1.ProveMembersRequest.scope:type_name -> bcr.v1.Scope
-	1,  // 6: bcr.v1.ShardService.GetStripe:input_type -> bcr.v1.GetStripeRequest
-	3,  // 7: bcr.v1.ShardService.GetRuns:input_type -> bcr.v1.GetRunsRequest
-	5,  // 8: bcr.v1.ShardService.ReadHeaders:input_type -> bcr.v1.ReadHeadersRequest
-	7,  // 9: bcr.v1.ShardService.ReadBlock:input_type -> bcr.v1.ReadBlockRequest
-	9,  // 10: bcr.v1.ShardService.ReadBlocks:input_type -> bcr.v1.ReadBlocksRequest
-	11, // 11: bcr.v1.ShardService.ProveMembers:input_type -> bcr.v1.ProveMembersRequest
-	2,  // 12: bcr.v1.ShardService.GetStripe:output_type -> bcr.v1.GetStripeResponse
-	4,  // 13: bcr.v1.ShardService.GetRuns:output_type -> bcr.v1.GetRunsResponse
-	6,  // 14: bcr.v1.ShardService.ReadHeaders:output_type -> bcr.v1.ReadHeadersResponse
-	8,  // 15: bcr.v1.ShardService.ReadBlock:output_type -> bcr.v1.ReadBlockResponse
-	10, // 16: bcr.v1.ShardService.ReadBlocks:output_type -> bcr.v1.ReadBlocksResponse
-	12, // 17: bcr.v1.ShardService.ProveMembers:output_type -> bcr.v1.ProveMembersResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 5: bcr.v1.ProveMembersRequest.scope:type_name -> bcr.v1.Scope
+	11, // 6: bcr.v1.BatchProveMembersRequest.requests:type_name -> bcr.v1.ProveMembersRequest
+	12, // 7: bcr.v1.BatchProveMembersResponse.responses:type_name -> bcr.v1.ProveMembersResponse
+	18, // 8: bcr.v1.BatchListHeightsRequest.requests:type_name -> bcr.v1.ListHeightsRequest
+	19, // 9: bcr.v1.BatchListHeightsResponse.responses:type_name -> bcr.v1.ListHeightsResponse
+	1,  // 10: bcr.v1.ShardService.GetStripe:input_type -> bcr.v1.GetStripeRequest
+	3,  // 11: bcr.v1.ShardService.GetRuns:input_type -> bcr.v1.GetRunsRequest
+	5,  // 12: bcr.v1.ShardService.ReadHeaders:input_type -> bcr.v1.ReadHeadersRequest
+	7,  // 13: bcr.v1.ShardService.ReadBlock:input_type -> bcr.v1.ReadBlockRequest
+	9,  // 14: bcr.v1.ShardService.ReadBlocks:input_type -> bcr.v1.ReadBlocksRequest
+	11, // 15: bcr.v1.ShardService.ProveMembers:input_type -> bcr.v1.ProveMembersRequest
+	13, // 16: bcr.v1.ShardService.BatchProveMembers:input_type -> bcr.v1.BatchProveMembersRequest
+	15, // 17: bcr.v1.ShardService.BatchListHeights:input_type -> bcr.v1.BatchListHeightsRequest
+	2,  // 18: bcr.v1.ShardService.GetStripe:output_type -> bcr.v1.GetStripeResponse
+	4,  // 19: bcr.v1.ShardService.GetRuns:output_type -> bcr.v1.GetRunsResponse
+	6,  // 20: bcr.v1.ShardService.ReadHeaders:output_type -> bcr.v1.ReadHeadersResponse
+	8,  // 21: bcr.v1.ShardService.ReadBlock:output_type -> bcr.v1.ReadBlockResponse
+	10, // 22: bcr.v1.ShardService.ReadBlocks:output_type -> bcr.v1.ReadBlocksResponse
+	12, // 23: bcr.v1.ShardService.ProveMembers:output_type -> bcr.v1.ProveMembersResponse
+	14, // 24: bcr.v1.ShardService.BatchProveMembers:output_type -> bcr.v1.BatchProveMembersResponse
+	16, // 25: bcr.v1.ShardService.BatchListHeights:output_type -> bcr.v1.BatchListHeightsResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_shard_proto_init() }
@@ -781,6 +1003,7 @@ func file_bcr_v1_shard_proto_init() {
 	if File_bcr_v1_shard_proto != nil {
 		return
 	}
+	file_bcr_v1_index_proto_init()
 	file_bcr_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -788,7 +1011,7 @@ func file_bcr_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_shard_proto_rawDesc), len(file_bcr_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,12 @@ const (
 	// ShardServiceProveMembersProcedure is the fully-qualified name of the ShardService's ProveMembers
 	// RPC.
 	ShardServiceProveMembersProcedure = "/bcr.v1.ShardService/ProveMembers"
+	// ShardServiceBatchProveMembersProcedure is the fully-qualified name of the ShardService's
+	// BatchProveMembers RPC.
+	ShardServiceBatchProveMembersProcedure = "/bcr.v1.ShardService/BatchProveMembers"
+	// ShardServiceBatchListHeightsProcedure is the fully-qualified name of the ShardService's
+	// BatchListHeights RPC.
+	ShardServiceBatchListHeightsProcedure = "/bcr.v1.ShardService/BatchListHeights"
 )
 
 // ShardServiceClient is a client for the bcr.v1.ShardService service.
@@ -61,6 +67,9 @@ type ShardServiceClient interface {
 	ReadBlocks(context.Context, *v1.ReadBlocksRequest) (*v1.ReadBlocksResponse, error)
 	// Proves the events of a scope in the given blocks.
 	ProveMembers(context.Context, *v1.ProveMembersRequest) (*v1.ProveMembersResponse, error)
+	BatchProveMembers(context.Context, *v1.BatchProveMembersRequest) (*v1.BatchProveMembersResponse, error)
+	// Lists blocks in the callee's part of the index.
+	BatchListHeights(context.Context, *v1.BatchListHeightsRequest) (*v1.BatchListHeightsResponse, error)
 }
 
 // NewShardServiceClient constructs a client for the bcr.v1.ShardService service. By default, it
@@ -110,17 +119,31 @@ func NewShardServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(shardServiceMethods.ByName("ProveMembers")),
 			connect.WithClientOptions(opts...),
 		),
+		batchProveMembers: connect.NewClient[v1.BatchProveMembersRequest, v1.BatchProveMembersResponse](
+			httpClient,
+			baseURL+ShardServiceBatchProveMembersProcedure,
+			connect.WithSchema(shardServiceMethods.ByName("BatchProveMembers")),
+			connect.WithClientOptions(opts...),
+		),
+		batchListHeights: connect.NewClient[v1.BatchListHeightsRequest, v1.BatchListHeightsResponse](
+			httpClient,
+			baseURL+ShardServiceBatchListHeightsProcedure,
+			connect.WithSchema(shardServiceMethods.ByName("BatchListHeights")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // shardServiceClient implements ShardServiceClient.
 type shardServiceClient struct {
-	getStripe    *connect.Client[v1.GetStripeRequest, v1.GetStripeResponse]
-	getRuns      *connect.Client[v1.GetRunsRequest, v1.GetRunsResponse]
-	readHeaders  *connect.Client[v1.ReadHeadersRequest, v1.ReadHeadersResponse]
-	readBlock    *connect.Client[v1.ReadBlockRequest, v1.ReadBlockResponse]
-	readBlocks   *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
-	proveMembers *connect.Client[v1.ProveMembersRequest, v1.ProveMembersResponse]
+	getStripe         *connect.Client[v1.GetStripeRequest, v1.GetStripeResponse]
+	getRuns           *connect.Client[v1.GetRunsRequest, v1.GetRunsResponse]
+	readHeaders       *connect.Client[v1.ReadHeadersRequest, v1.ReadHeadersResponse]
+	readBlock         *connect.Client[v1.ReadBlockRequest, v1.ReadBlockResponse]
+	readBlocks        *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
+	proveMembers      *connect.Client[v1.ProveMembersRequest, v1.ProveMembersResponse]
+	batchProveMembers *connect.Client[v1.BatchProveMembersRequest, v1.BatchProveMembersResponse]
+	batchListHeights  *connect.Client[v1.BatchListHeightsRequest, v1.BatchListHeightsResponse]
 }
 
 // GetStripe calls bcr.v1.ShardService.GetStripe.
@@ -177,6 +200,24 @@ func (c *shardServiceClient) ProveMembers(ctx context.Context, req *v1.ProveMemb
 	return nil, err
 }
 
+// BatchProveMembers calls bcr.v1.ShardService.BatchProveMembers.
+func (c *shardServiceClient) BatchProveMembers(ctx context.Context, req *v1.BatchProveMembersRequest) (*v1.BatchProveMembersResponse, error) {
+	response, err := c.batchProveMembers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BatchListHeights calls bcr.v1.ShardService.BatchListHeights.
+func (c *shardServiceClient) BatchListHeights(ctx context.Context, req *v1.BatchListHeightsRequest) (*v1.BatchListHeightsResponse, error) {
+	response, err := c.batchListHeights.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ShardServiceHandler is an implementation of the bcr.v1.ShardService service.
 type ShardServiceHandler interface {
 	// Returns what a header log needs of a complete stripe. The callee's log need not have reached it.
@@ -189,6 +230,9 @@ type ShardServiceHandler interface {
 	ReadBlocks(context.Context, *v1.ReadBlocksRequest) (*v1.ReadBlocksResponse, error)
 	// Proves the events of a scope in the given blocks.
 	ProveMembers(context.Context, *v1.ProveMembersRequest) (*v1.ProveMembersResponse, error)
+	BatchProveMembers(context.Context, *v1.BatchProveMembersRequest) (*v1.BatchProveMembersResponse, error)
+	// Lists blocks in the callee's part of the index.
+	BatchListHeights(context.Context, *v1.BatchListHeightsRequest) (*v1.BatchListHeightsResponse, error)
 }
 
 // NewShardServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -234,6 +278,18 @@ func NewShardServiceHandler(svc ShardServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(shardServiceMethods.ByName("ProveMembers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	shardServiceBatchProveMembersHandler := connect.NewUnaryHandlerSimple(
+		ShardServiceBatchProveMembersProcedure,
+		svc.BatchProveMembers,
+		connect.WithSchema(shardServiceMethods.ByName("BatchProveMembers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	shardServiceBatchListHeightsHandler := connect.NewUnaryHandlerSimple(
+		ShardServiceBatchListHeightsProcedure,
+		svc.BatchListHeights,
+		connect.WithSchema(shardServiceMethods.ByName("BatchListHeights")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/bcr.v1.ShardService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ShardServiceGetStripeProcedure:
@@ -248,6 +304,10 @@ func NewShardServiceHandler(svc ShardServiceHandler, opts ...connect.HandlerOpti
 			shardServiceReadBlocksHandler.ServeHTTP(w, r)
 		case ShardServiceProveMembersProcedure:
 			shardServiceProveMembersHandler.ServeHTTP(w, r)
+		case ShardServiceBatchProveMembersProcedure:
+			shardServiceBatchProveMembersHandler.ServeHTTP(w, r)
+		case ShardServiceBatchListHeightsProcedure:
+			shardServiceBatchListHeightsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -279,4 +339,12 @@ func (UnimplementedShardServiceHandler) ReadBlocks(context.Context, *v1.ReadBloc
 
 func (UnimplementedShardServiceHandler) ProveMembers(context.Context, *v1.ProveMembersRequest) (*v1.ProveMembersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.ShardService.ProveMembers is not implemented"))
+}
+
+func (UnimplementedShardServiceHandler) BatchProveMembers(context.Context, *v1.BatchProveMembersRequest) (*v1.BatchProveMembersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.ShardService.BatchProveMembers is not implemented"))
+}
+
+func (UnimplementedShardServiceHandler) BatchListHeights(context.Context, *v1.BatchListHeightsRequest) (*v1.BatchListHeightsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.ShardService.BatchListHeights is not implemented"))
 }
