@@ -162,14 +162,16 @@ func (e *Endpoint) fetchHeaders(ctx context.Context, fromHeight uint64, count in
 	return headers, nil
 }
 
-// fetchReceipts returns the verified blocks of headers. It asks only for the receipts of blocks that have any.
+// fetchReceipts returns the verified blocks of headers. It asks only for the receipts of blocks that have any, and are not skipped.
 func (e *Endpoint) fetchReceipts(ctx context.Context, headers []*verifiedHeader, isRaw bool) (_ []ledger.Block, err error) {
 	fromHeight, count := headers[0].height, len(headers)
 	encoded, decoded := make([]rawReceipts, count), make([][]receipt, count)
 	var calls []call
+	skips := make([]bool, count)
 	for i, header := range headers {
+		skips[i] = e.skips.selectsHeight(header.height)
 		switch height := header.height; {
-		case header.receiptsRoot == types.EmptyReceiptsHash:
+		case skips[i], header.receiptsRoot == types.EmptyReceiptsHash:
 		case isRaw:
 			calls = append(calls, call{Method: rawReceiptsMethod, Params: []any{rpc.BlockNumber(height)}, result: &encoded[i]})
 		default:
@@ -182,9 +184,12 @@ func (e *Endpoint) fetchReceipts(ctx context.Context, headers []*verifiedHeader,
 	blocks := make([]ledger.Block, count)
 	for i, header := range headers {
 		var excludedLogCount int
-		if isRaw {
+		switch {
+		case skips[i]:
+			blocks[i] = ledger.Block{Height: header.height, Hash: header.hash, ParentHash: header.parentHash, Timestamp: header.timestamp, Events: skippedEvents}
+		case isRaw:
 			blocks[i], err = header.buildBlock(encoded[i])
-		} else {
+		default:
 			blocks[i], excludedLogCount, err = header.buildBlockFromJSON(decoded[i])
 		}
 		if err != nil {

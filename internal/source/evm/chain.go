@@ -66,7 +66,9 @@ func (c *Chain) Sync(ctx context.Context) (nextHeight uint64, isBehind bool, err
 		return c.records.NextHeight(), false, nil
 	}
 	blocks, isBehind, fetchErr := c.endpoint.followChain(ctx, storedChain{FirstHeight: c.firstHeight, NextHeight: c.records.NextHeight(), GetBlockHash: c.getBlockHash})
-	err = cmp.Or(c.AppendBlocks(blocks), fetchErr)
+	if err = cmp.Or(c.AppendBlocks(blocks), fetchErr); err == nil && !isBehind {
+		c.endBacklog()
+	}
 	return c.records.NextHeight(), isBehind, err
 }
 
@@ -83,12 +85,11 @@ func (c *Chain) FetchBlock(ctx context.Context, height uint64) (ledger.Block, er
 }
 
 func (c *Chain) getBlockHash(height uint64) (common.Hash, error) {
-	var block ledger.Block
-	err := c.ReadBlock(height, &block)
+	block, err := c.readWithoutEvents(height)
 	return block.Hash, err
 }
 
-// AppendBlocks durably stores linked blocks, all or none. Those that are stored already must be identical.
+// AppendBlocks durably stores linked blocks: all or none, unless some are skipped. Those that are stored already must be identical.
 func (c *Chain) AppendBlocks(blocks []ledger.Block) error {
 	if len(blocks) == 0 {
 		return nil
@@ -96,12 +97,11 @@ func (c *Chain) AppendBlocks(blocks []ledger.Block) error {
 	if err := c.checkContinuation(blocks); err != nil {
 		return err
 	}
-	blocks = blocks[min(c.records.NextHeight()-blocks[0].Height, uint64(len(blocks))):]
-	return c.appendRecords(context.Background(), len(blocks), func(index int) (*ledger.Block, error) { return &blocks[index], nil })
+	return c.storeBlocks(blocks[min(c.records.NextHeight()-blocks[0].Height, uint64(len(blocks))):])
 }
 
-// appendRecords stores blockCount blocks, which it gets and encodes on all cores.
-func (c *Chain) appendRecords(ctx context.Context, blockCount int, getBlock func(index int) (*ledger.Block, error)) error {
+// appendRecords stores blockCount blocks from fromHeight, which it gets and encodes on all cores.
+func (c *Chain) appendRecords(ctx context.Context, fromHeight uint64, blockCount int, getBlock func(index int) (*ledger.Block, error)) error {
 	records := make([][]byte, blockCount)
 	err := parallel.ForEach(ctx, blockCount, func(index int) error {
 		block, err := getBlock(index)
@@ -113,7 +113,7 @@ func (c *Chain) appendRecords(ctx context.Context, blockCount int, getBlock func
 	if err != nil {
 		return err
 	}
-	return c.records.Append(records)
+	return c.records.AppendAt(fromHeight, records)
 }
 
 // checkContinuation compares linked blocks with the stored chain at the highest height where they meet.
@@ -127,8 +127,8 @@ func (c *Chain) checkContinuation(blocks []ledger.Block) error {
 	case c.records.NextHeight() == c.firstHeight:
 		return nil
 	}
-	var stored ledger.Block
-	if err := c.ReadBlock(min(throughHeight, c.records.NextHeight()-1), &stored); err != nil {
+	stored, err := c.readWithoutEvents(min(throughHeight, c.records.NextHeight()-1))
+	if err != nil {
 		return err
 	}
 	if stored.Height < fromHeight {

@@ -42,6 +42,8 @@ type Endpoint struct {
 	anchors       []anchor
 	traversalLogs rate.Sometimes
 
+	skips skipPolicy
+
 	// finalized is the head that FetchBlocks last read. fork is the error of followChain once it has seen a fork.
 	finalized *anchor
 	fork      error
@@ -84,6 +86,7 @@ func (e *Endpoint) FetchBlocks(ctx context.Context, fromHeight uint64) (blocks [
 		return nil, false, fmt.Errorf("wait for block %d: the endpoint lags, with the finalized height %d", fromHeight, head.height)
 	}
 	e.discardAnchorsBelow(fromHeight)
+	e.skips.endHeight.Store(e.skips.layout.GetRecentHeight(head.height + 1))
 	if end, endsRange := e.selectAnchor(fromHeight, head); endsRange {
 		blocks, err = e.takeRange(ctx, fromHeight, end, head)
 	} else {

@@ -39,8 +39,8 @@ func (c *Chain) IdentifyChain() (uint64, error) {
 	if c.records.NextHeight() == c.firstHeight {
 		return 0, nil
 	}
-	var block ledger.Block
-	if err := c.ReadBlock(c.records.NextHeight()-1, &block); err != nil {
+	block, err := c.readWithoutEvents(c.records.NextHeight() - 1)
+	if err != nil {
 		return 0, err
 	}
 	if block.Hash == params.MainnetGenesisHash || matchesMainnetSchedule(block.Height, block.Timestamp) {

@@ -81,7 +81,7 @@ func (c *Chain) copyDatabase(ctx context.Context, directory string) error {
 		progressLogs.Do(func() {
 			slog.Info("migrating blocks", "done", fromHeight-c.firstHeight, "total", endHeight-c.firstHeight)
 		})
-		err = c.appendRecords(ctx, int(min(endHeight-fromHeight, migrationBatchSize)), func(index int) (*ledger.Block, error) {
+		err = c.appendRecords(ctx, c.records.NextHeight(), int(min(endHeight-fromHeight, migrationBatchSize)), func(index int) (*ledger.Block, error) {
 			return readDatabaseBlock(database, fromHeight+uint64(index))
 		})
 	}

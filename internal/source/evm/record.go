@@ -47,6 +47,9 @@ func encodeRecord(block *ledger.Block) []byte {
 	}
 	content := block.AppendPrefix(nil)
 	appendFrame(content)
+	if isSkipped(*block) {
+		return slices.Clone(record)
+	}
 	for events := range slices.Chunk(block.Events, eventsPerFrame) {
 		content = content[:0]
 		for i := range events {
@@ -113,6 +116,23 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 		err = block.Decode(slices.Clone(*packed))
 	}
 	return wrapReadError(height, err)
+}
+
+// readWithoutEvents returns the other fields of the block at height, which may be skipped.
+func (c *Chain) readWithoutEvents(height uint64) (block ledger.Block, _ error) {
+	const eventCountSize = 4
+	var prefix []byte
+	err := c.visitFrames(height, func(offset int, frame []byte) (err error) {
+		if offset == 0 {
+			prefix, err = appendFrameContent(nil, height, frame)
+		}
+		return err
+	})
+	if err == nil {
+		clear(prefix[max(len(prefix)-eventCountSize, 0):])
+		err = block.Decode(prefix)
+	}
+	return block, wrapReadError(height, err)
 }
 
 // AppendCursors implements groups.Reader.

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
 )
@@ -88,6 +90,33 @@ func (l *Log) LocateRecord(height uint64, maxSize int) (offset int64, size int, 
 		return 0, 0, err
 	}
 	return view.Extents[0].Offset, view.Extents[0].Size, nil
+}
+
+// PruneRecords frees the disk space of the records from fromHeight to endHeight, which must not be read again. It ignores
+// heights that the log lacks.
+func (l *Log) PruneRecords(fromHeight, endHeight uint64) error {
+	current := l.state.Load()
+	if endHeight = min(endHeight, current.NextHeight); fromHeight >= endHeight {
+		return nil
+	}
+	encoded := make([]byte, (endHeight-fromHeight+1)*offsetSize)
+	if _, err := l.offsets.ReadAt(encoded, current.locateOffset(fromHeight)); err != nil {
+		return err
+	}
+	var offsets []int64
+	for entry := range slices.Chunk(encoded, offsetSize) {
+		if offset := int64(binary.BigEndian.Uint64(entry)); offset != 0 { // A skipped height has none.
+			offsets = append(offsets, offset)
+		}
+	}
+	if len(offsets) == 0 {
+		return nil
+	}
+	// A corrupt offset must not free other records. The order does not vouch for the outer two, so their records stay.
+	if !slices.IsSorted(offsets) || offsets[0] < 0 || offsets[len(offsets)-1] > current.DataSize {
+		return apierror.New(apierror.StorageFailure, "%s is corrupt at heights %d to %d", l.offsets.Name(), fromHeight, endHeight)
+	}
+	return l.Data.PunchHole(offsets[min(1, len(offsets)-1)], offsets[max(len(offsets)-2, 0)])
 }
 
 // Append durably adds the records from NextHeight. After an error the log is unchanged.

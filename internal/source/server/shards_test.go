@@ -39,6 +39,7 @@ const (
 	shardCount   = 3
 	stripeLength = 2 * stripe.MinLength
 	waitTimeout  = 2 * time.Minute
+	pollInterval = 5 * time.Millisecond
 )
 
 // growingChain is a simulated chain whose head the test sets.
@@ -87,7 +88,7 @@ func (p *shardProcess) start(t testing.TB) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var follower sync.WaitGroup
-	follower.Go(func() { opened.Run(ctx, time.Millisecond, sourcetest.IgnoreProgress) })
+	follower.Go(func() { opened.Run(ctx, pollInterval, sourcetest.IgnoreProgress) })
 	p.setHandler(NewHandler(opened, prometheus.NewRegistry()))
 	p.source, p.stop = opened, sync.OnceFunc(func() {
 		cancel()
@@ -102,7 +103,7 @@ func (p *shardProcess) waitForHeight(t testing.TB, height uint64) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		checkpoint := p.source.GetCheckpoint()
 		require.True(t, checkpoint != nil && checkpoint.Height == height && p.source.Groups.NextHeight() > height, p.source.GetStallReason())
-	}, waitTimeout, time.Millisecond)
+	}, waitTimeout, pollInterval)
 }
 
 // newProcesses returns stopped shards with copies of one new directory, and after them an undivided source with another copy.
@@ -391,7 +392,7 @@ func TestShardRefusesStripesOfWrongPeer(t *testing.T) {
 		for _, process := range f.shards {
 			process.start(t)
 		}
-		require.Eventually(t, func() bool { return strings.Contains(f.shards[0].source.GetStallReason(), expected) }, waitTimeout, time.Millisecond)
+		require.Eventually(t, func() bool { return strings.Contains(f.shards[0].source.GetStallReason(), expected) }, waitTimeout, pollInterval)
 		require.Nil(t, f.shards[0].source.GetCheckpoint())
 	}
 }

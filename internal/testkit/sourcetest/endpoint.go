@@ -71,6 +71,8 @@ type Endpoint struct {
 	URL string
 	// ChainID is the answer to eth_chainId. It starts as that of Ethereum mainnet.
 	ChainID atomic.Uint64
+	// ReceiptCallCount counts the calls of eth_getBlockReceipts.
+	ReceiptCallCount atomic.Int64
 
 	mutex  sync.Mutex
 	blocks map[rpc.BlockNumber]EVMBlock
@@ -147,5 +149,6 @@ func (s ethService) GetBlockByNumber(number rpc.BlockNumber, _ bool) any {
 }
 
 func (s ethService) GetBlockReceipts(number rpc.BlockNumber) []map[string]any {
+	s.endpoint.ReceiptCallCount.Add(1)
 	return s.endpoint.getBlock(number).Receipts
 }
