@@ -42,8 +42,8 @@ func newIndexCommand() *cobra.Command {
 		Args: cobra.NoArgs, RunE: flags.serveIndex,
 	}
 	download := &cobra.Command{
-		Use: "download URL", Short: "Copy the index of a source or index server; run it again to resume or update",
-		Args: cobra.ExactArgs(1), RunE: flags.downloadIndex,
+		Use: "download URL...", Short: "Copy the index of a source or index server, or of all its shards; run it again to resume or update",
+		Args: cobra.MinimumNArgs(1), RunE: flags.downloadIndex,
 	}
 	verify := &cobra.Command{
 		Use: "verify", Short: "Rebuild each segment from a source's attested blocks and compare the bytes",
@@ -66,109 +66,137 @@ func newIndexCommand() *cobra.Command {
 	return command
 }
 
-func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
-	upstream, writer, err := f.openWriter(command.Context())
+// visitParts calls visit for each part of the directory in turn, and prints the results.
+func (f *indexFlags) visitParts(command *cobra.Command, visit func(context.Context, *remote.Upstream, index.Part) (index.Coverage, error)) error {
+	upstream, err := f.newUpstream()
 	if err != nil {
 		return err
 	}
-	defer writer.Close()
-	blocks, err := upstream.FetchCheckpoint(command.Context())
-	if err == nil {
-		err = blocks.BuildIndex(command.Context(), writer, newProgressLogger())
-	}
-	if err := cmp.Or(err, upstream.CompareWithRegistry(command.Context(), writer)); err != nil {
-		return err
-	}
-	if err := writer.CheckNotSuspended(writer.NextHeight() - 1); err != nil {
-		if !upstream.HasRegistry {
-			return fmt.Errorf("%w; only the registry can end a suspension: set --genesis (BCR_GENESIS)", err)
-		}
-		return err
-	}
-	coverage, err := writer.GetCoverage(command.Context())
-	if err != nil {
-		return err
-	}
-	return printIndexCoverage(command, coverage)
-}
-
-func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
-	// BCR_SOURCE alone does not make the server a writer.
-	if !command.Flags().Changed("source") {
-		reader, err := index.OpenReader(command.Context(), f.directory)
+	var coverages []index.Coverage
+	for _, part := range index.ListParts(f.directory) {
+		coverage, err := visit(command.Context(), upstream, part)
 		if err != nil {
 			return err
 		}
-		defer reader.Close()
-		return f.serveReader(command.Context(), reader)
+		coverages = append(coverages, coverage)
 	}
-	upstream, writer, err := f.openWriter(command.Context())
+	return printIndexCoverages(command, coverages)
+}
+
+func (f *indexFlags) buildIndex(command *cobra.Command, _ []string) error {
+	return f.visitParts(command, f.buildPart)
+}
+
+func (f *indexFlags) buildPart(ctx context.Context, upstream *remote.Upstream, part index.Part) (index.Coverage, error) {
+	writer, err := f.openWriter(ctx, upstream, part)
+	if err != nil {
+		return index.Coverage{}, err
+	}
+	defer writer.Close()
+	blocks, err := upstream.FetchCheckpoint(ctx)
+	if err == nil {
+		err = blocks.BuildIndex(ctx, writer, newProgressLogger())
+	}
+	if err := cmp.Or(err, upstream.CompareWithRegistry(ctx, writer)); err != nil {
+		return index.Coverage{}, err
+	}
+	if err := writer.CheckNotSuspended(writer.NextHeight() - 1); err != nil {
+		if !upstream.HasRegistry {
+			err = fmt.Errorf("%w; only the registry can end a suspension: set --genesis (BCR_GENESIS)", err)
+		}
+		return index.Coverage{}, err
+	}
+	return writer.GetCoverage(ctx)
+}
+
+func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
+	var readers []*index.Reader
+	// BCR_SOURCE alone does not make the server a writer.
+	if !command.Flags().Changed("source") {
+		for _, part := range index.ListParts(f.directory) {
+			reader, err := index.OpenReader(command.Context(), part.Directory)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			readers = append(readers, reader)
+		}
+		return f.serveReaders(command.Context(), readers)
+	}
+	upstream, err := f.newUpstream()
 	if err != nil {
 		return err
 	}
-	defer writer.Close()
-	follower := &remote.Follower{Upstream: upstream, Writer: writer, Logger: slog.Default(), OnProgress: newProgressLogger()}
+	var followers []*remote.Follower
+	var readinessChecks []func() error
+	for _, part := range index.ListParts(f.directory) {
+		writer, err := f.openWriter(command.Context(), upstream, part)
+		if err != nil {
+			return err
+		}
+		defer writer.Close()
+		follower := &remote.Follower{Upstream: upstream, Writer: writer, Logger: slog.Default(), OnProgress: newProgressLogger()}
+		followers, readers, readinessChecks = append(followers, follower), append(readers, writer.Reader), append(readinessChecks, follower.CheckProgress)
+	}
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
-	group.Go(func() { follower.Run(ctx) })
-	return f.serveReader(ctx, writer.Reader, follower.CheckProgress)
+	group.Go(func() { remote.RunFollowers(ctx, followers) })
+	return f.serveReaders(ctx, readers, readinessChecks...)
 }
 
-func (f *indexFlags) serveReader(ctx context.Context, reader *index.Reader, readinessChecks ...func() error) error {
+func (f *indexFlags) serveReaders(ctx context.Context, readers []*index.Reader, readinessChecks ...func() error) error {
 	listener, err := httpserver.Listen(f.listener)
 	if err != nil {
 		return err
 	}
 	slog.Info("serving", "directory", f.directory, "address", listener.Addr())
-	return httpserver.Serve(ctx, listener, remote.NewServerHandler(reader, httpserver.NewMetrics(), readinessChecks...))
+	return httpserver.Serve(ctx, listener, remote.NewPartsHandler(readers, httpserver.NewMetrics(), readinessChecks...))
 }
 
 func (f *indexFlags) downloadIndex(command *cobra.Command, arguments []string) error {
-	if _, err := genesis.ParseURL(arguments[0]); err != nil {
-		return fmt.Errorf("index %w", err)
-	}
 	httpClient, err := f.connection.newHTTPClient()
 	if err != nil {
 		return err
 	}
-	coverage, err := index.Download(command.Context(), f.directory, remote.NewClient(httpClient, arguments[0]), newProgressLogger())
+	var peers []index.Peer
+	for url := range strings.SplitSeq(strings.Join(arguments, ","), ",") {
+		if _, err := genesis.ParseURL(url); err != nil {
+			return fmt.Errorf("index %w", err)
+		}
+		peers = append(peers, remote.NewClient(httpClient, url))
+	}
+	coverages, err := index.DownloadParts(command.Context(), f.directory, peers, newProgressLogger())
 	if err != nil {
 		return err
 	}
-	return printIndexCoverage(command, coverage)
+	return printIndexCoverages(command, coverages)
 }
 
 func (f *indexFlags) verifyIndex(command *cobra.Command, _ []string) error {
-	upstream, err := f.newUpstream()
-	if err != nil {
-		return err
-	}
-	// The segments are mapped before the checkpoint is fetched, so a growing index cannot overtake the checkpoint.
-	reader, err := index.OpenReader(command.Context(), f.directory)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	blocks, err := upstream.FetchCheckpoint(command.Context())
-	if err != nil {
-		return err
-	}
-	coverage, err := reader.Verify(command.Context(), upstream.Source, blocks.ScanBlocks, newProgressLogger())
-	if err != nil {
-		return err
-	}
-	return printIndexCoverage(command, coverage)
+	return f.visitParts(command, verifyPart)
 }
 
-func (f *indexFlags) openWriter(ctx context.Context) (*remote.Upstream, *index.Writer, error) {
-	upstream, err := f.newUpstream()
+func verifyPart(ctx context.Context, upstream *remote.Upstream, part index.Part) (index.Coverage, error) {
+	// The segments are mapped before the checkpoint is fetched, so a growing index cannot overtake the checkpoint.
+	reader, err := index.OpenReader(ctx, part.Directory)
 	if err != nil {
-		return nil, nil, err
+		return index.Coverage{}, err
 	}
-	writer, err := index.OpenWriter(ctx, index.WriterConfig{Directory: f.directory, Source: upstream.Source, Shard: f.shard})
-	return upstream, writer, err
+	defer reader.Close()
+	blocks, err := upstream.FetchCheckpoint(ctx)
+	if err != nil {
+		return index.Coverage{}, err
+	}
+	return reader.Verify(ctx, upstream.Source, blocks.ScanBlocks, newProgressLogger())
+}
+
+func (f *indexFlags) openWriter(ctx context.Context, upstream *remote.Upstream, part index.Part) (*index.Writer, error) {
+	if part.Shard.Count != 0 && f.shard.Count != 0 {
+		return nil, fmt.Errorf("--shard is set, but %s holds all %d shards", f.directory, part.Shard.Count)
+	}
+	return index.OpenWriter(ctx, index.WriterConfig{Directory: part.Directory, Source: upstream.Source, Shard: cmp.Or(part.Shard, f.shard)})
 }
 
 // newUpstream trusts the registry's current attestors, or those of the descriptor if no registry is named.
@@ -200,6 +228,13 @@ func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
 	return upstream, nil
 }
 
+func printIndexCoverages(command *cobra.Command, coverages []index.Coverage) (err error) {
+	for _, coverage := range coverages {
+		err = errors.Join(err, printIndexCoverage(command, coverage))
+	}
+	return err
+}
+
 func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -211,7 +246,7 @@ func printIndexCoverage(command *cobra.Command, coverage index.Coverage) error {
 }
 
 func bindShardFlag(command *cobra.Command, shard *index.Shard) {
-	command.Flags().Func("shard", "keep only the index shard `INDEX/COUNT`, such as 0/4", func(text string) (err error) {
+	command.Flags().Func("shard", "keep only the shard `INDEX/COUNT` of the index, such as 0/4", func(text string) (err error) {
 		*shard, err = index.ParseShard(text)
 		return err
 	})

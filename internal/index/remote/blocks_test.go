@@ -81,7 +81,7 @@ func newUpstream(source *fakeSource) *Upstream {
 }
 
 func catchUp(t testing.TB, source *fakeSource, writer *index.Writer) error {
-	return (&Follower{Upstream: newUpstream(source), Writer: writer}).catchUp(t.Context(), client.Source{SourceServiceClient: source})
+	return extendIndexes(t.Context(), client.Source{SourceServiceClient: source}, (&Follower{Upstream: newUpstream(source), Writer: writer}))
 }
 
 func TestUnattestedBlocksNeverEnterTheIndex(t *testing.T) {

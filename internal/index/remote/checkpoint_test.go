@@ -83,7 +83,7 @@ func TestIndexFollowsARegistryThatIsRestoredToAnEarlierEpoch(t *testing.T) {
 		source := &fakeSource{chain: chain}
 		follower := &Follower{Upstream: newUpstream(source), Writer: buildIndex(t, indexed, t.TempDir(), index.Shard{})}
 		follower.Upstream.HasRegistry = true
-		require.NoError(t, follower.catchUp(t.Context(), client.Source{SourceServiceClient: source}))
+		require.NoError(t, extendIndexes(t.Context(), client.Source{SourceServiceClient: source}, follower))
 		requireEventOfBlock170(t, chain, follower.Writer.Reader)
 		coverage, err := follower.Writer.GetCoverage(t.Context())
 		require.NoError(t, err)

@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 const (
@@ -42,16 +45,21 @@ type Follower struct {
 }
 
 // Run follows the sources until ctx ends. It logs failures and retries.
-func (f *Follower) Run(ctx context.Context) {
+func (f *Follower) Run(ctx context.Context) { RunFollowers(ctx, []*Follower{f}) }
+
+// RunFollowers is Run for followers with one Upstream and Logger. They share the polls of each source.
+func RunFollowers(ctx context.Context, followers []*Follower) {
 	var pollers sync.WaitGroup
 	defer pollers.Wait()
-	pollers.Go(func() { f.pollRegistry(ctx) })
-	for i, source := range f.Upstream.Sources.ListSources() {
+	for _, follower := range followers {
+		pollers.Go(func() { follower.pollRegistry(ctx) })
+	}
+	for i, source := range followers[0].Upstream.Sources.ListSources() {
 		interval := fallbackPollInterval
 		if i == 0 {
 			interval = pollInterval
 		}
-		pollers.Go(func() { f.pollSource(ctx, source, interval) })
+		pollers.Go(func() { pollSource(ctx, followers, source, interval) })
 	}
 }
 
@@ -64,25 +72,46 @@ func (f *Follower) pollRegistry(ctx context.Context) {
 	}
 }
 
-func (f *Follower) pollSource(ctx context.Context, source client.Source, interval time.Duration) {
+func pollSource(ctx context.Context, followers []*Follower, source client.Source, interval time.Duration) {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		delay = interval
-		if err := f.catchUp(ctx, source); err != nil && ctx.Err() == nil {
+		if err := extendIndexes(ctx, source, followers...); err != nil && ctx.Err() == nil {
 			warnings.Do(func() {
-				f.Logger.Warn("the index cannot advance with a source", "source", source.Name, "next_height", f.Writer.NextHeight(), "error", err)
+				followers[0].Logger.Warn("the index cannot advance with a source", "source", source.Name, "next_height", followers[0].Writer.NextHeight(), "error", err)
 			})
 			delay = failureRetryDelay
 		}
 	}
 }
 
-// catchUp extends the index to the checkpoint of source, with the blocks of any source.
-func (f *Follower) catchUp(ctx context.Context, source client.Source) error {
+// extendIndexes extends the index of each follower to the checkpoint of source, with the blocks of any source.
+func extendIndexes(ctx context.Context, source client.Source, followers ...*Follower) error {
 	signed, err := fetchUnverifiedCheckpoint(ctx, source)
 	if err != nil {
 		return err
 	}
+	var updates errgroup.Group
+	updates.SetLimit(countConcurrentUpdates(followers, signed.Height))
+	for _, follower := range followers {
+		updates.Go(func() error { return follower.extendIndex(ctx, signed) })
+	}
+	return updates.Wait()
+}
+
+// countConcurrentUpdates returns 1 if a follower may need a build or a verification to reach height, because that takes all cores and gigabytes of memory.
+func countConcurrentUpdates(followers []*Follower, height uint64) int {
+	mayBuild := func(follower *Follower) bool {
+		return follower.Writer.GetCheckpoint() == nil || follower.Writer.NextHeight()+minEstimatedBlocks <= height
+	}
+	if slices.ContainsFunc(followers, mayBuild) {
+		return 1
+	}
+	return len(followers)
+}
+
+// extendIndex verifies signed if it is needed.
+func (f *Follower) extendIndex(ctx context.Context, signed ledger.SignedCheckpoint) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// The attestors of another epoch may reject blocks that the index already has.

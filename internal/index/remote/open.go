@@ -16,6 +16,7 @@ import (
 )
 
 // Open returns the index at location: a directory, a URL, or a comma-separated list of them with shard i at index i.
+// A directory of shards stands for the list of its subdirectories.
 func Open(ctx context.Context, httpClient connect.HTTPClient, location string) (opened index.Index, closeIndex func() error, err error) {
 	var shards []index.Index
 	var readers []*index.Reader
@@ -30,11 +31,13 @@ func Open(ctx context.Context, httpClient connect.HTTPClient, location string) (
 			shards = append(shards, NewClient(httpClient, shardLocation))
 			continue
 		}
-		reader, err := openDirectory(ctx, shardLocation)
-		if err != nil {
-			return nil, nil, errors.Join(err, closeIndex())
+		for _, part := range index.ListParts(shardLocation) {
+			reader, err := openDirectory(ctx, part.Directory)
+			if err != nil {
+				return nil, nil, errors.Join(err, closeIndex())
+			}
+			shards, readers = append(shards, reader), append(readers, reader)
 		}
-		shards, readers = append(shards, reader), append(readers, reader)
 	}
 	if len(shards) == 1 {
 		return shards[0], closeIndex, nil

@@ -107,7 +107,7 @@ func TestIndexWithoutACheckpointIsVerifiedOnlyAfterARotation(t *testing.T) {
 			compareWithRegistry(t, writer, chain, 170)
 			require.Equal(t, test.epoch == 1, countThrough(t, directory, 170) == nil)
 			follower := &Follower{Upstream: newRegistryUpstream(source, 1, 170), Writer: writer}
-			require.NoError(t, follower.catchUp(t.Context(), client.Source{SourceServiceClient: source}))
+			require.NoError(t, extendIndexes(t.Context(), client.Source{SourceServiceClient: source}, follower))
 			requireEventOfBlock170(t, chain, writer.Reader)
 			require.Equal(t, test.epoch == 1, source.refusalCount.Load() == 0, "each GetBlocks call decrements refusalCount")
 		})
@@ -129,7 +129,7 @@ func TestForkWithoutACheckpointIsReplacedIfItsEpochMayBeReused(t *testing.T) {
 				require.NoError(t, follower.Upstream.CompareWithRegistry(t.Context(), follower.Writer))
 				require.ErrorContains(t, countThrough(t, directory, 170), "suspended")
 			}
-			require.NoError(t, follower.catchUp(t.Context(), client.Source{SourceServiceClient: source}))
+			require.NoError(t, extendIndexes(t.Context(), client.Source{SourceServiceClient: source}, follower))
 			requireEventOfBlock170(t, chain, follower.Writer.Reader)
 		})
 	}
@@ -228,7 +228,7 @@ func TestLongerForkIsRebuiltAtOnceOnlyAfterAnUnfreeze(t *testing.T) {
 		follower.Upstream.GetRegistry = func(context.Context, *bcrv1.GetRegistryRequest) (*bcrv1.GetRegistryResponse, error) {
 			return &bcrv1.GetRegistryResponse{UnfreezeEpoch: unfreezeEpoch}, nil
 		}
-		err := follower.catchUp(t.Context(), client.Source{SourceServiceClient: source})
+		err := extendIndexes(t.Context(), client.Source{SourceServiceClient: source}, follower)
 		if unfreezeEpoch < chain.Attestors.Epoch { // After a rotation, the source may only be behind the index.
 			require.ErrorContains(t, err, "the source is behind")
 			require.EqualValues(t, 172, writer.NextHeight())

@@ -56,7 +56,7 @@ func (x *dividedIndex) IsForwarded(scopes []claim.Scope) bool {
 // CountEvents implements index.Index.
 func (x *dividedIndex) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
 	x.ShardSet.CountEvents(ctx, scopes, results)
-	if results = results[:len(scopes)]; hasOneCheckpoint(results) {
+	if results = results[:len(scopes)]; index.HaveOneCheckpoint(results) {
 		return
 	}
 	own, failures := x.source.Index.GetCheckpoint(), map[*ledger.Checkpoint]error{}
@@ -75,16 +75,6 @@ func (x *dividedIndex) CountEvents(ctx context.Context, scopes []claim.Scope, re
 			*result = index.CountResult{Err: err}
 		}
 	}
-}
-
-func hasOneCheckpoint(results []index.CountResult) bool {
-	first := slices.IndexFunc(results, func(result index.CountResult) bool { return result.Err == nil })
-	return !slices.ContainsFunc(results, func(result index.CountResult) bool {
-		if result.Err != nil || result.Checkpoint == results[first].Checkpoint {
-			return false
-		}
-		return result.Checkpoint == nil || results[first].Checkpoint == nil || *result.Checkpoint != *results[first].Checkpoint
-	})
 }
 
 // linkCheckpoints returns an error unless own and other, which is that of a shard, are of one chain.

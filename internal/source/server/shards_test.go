@@ -428,3 +428,57 @@ func TestShardStoresOnlyItsTables(t *testing.T) {
 	wholeBytes := countNonzeroBytes(t, filepath.Join(f.whole.config.DataDirectory, "groups"))
 	require.InEpsilon(t, wholeBytes/shardCount, countNonzeroBytes(t, filepath.Join(f.shards[1].config.DataDirectory, "groups")), 0.2)
 }
+
+func TestDownloadOfAllShardsIsOneIndexThatFollowsTheChain(t *testing.T) {
+	f, directory := newDividedFixture(t, 1, 6*stripeLength), t.TempDir()
+	download := func(directory string, processes ...*shardProcess) error {
+		var peers []index.Peer
+		for _, process := range processes {
+			peers = append(peers, remote.NewClient(process.Client(), process.URL))
+		}
+		_, err := index.DownloadParts(t.Context(), directory, peers, nil)
+		return err
+	}
+	require.ErrorContains(t, download(directory, f.shards[0], f.shards[1]), "one URL for each shard")
+	require.ErrorContains(t, download(directory, f.shards[0], f.shards[1], f.shards[1]), "one URL for each shard")
+	require.NoError(t, download(directory, f.shards[2], f.shards[0], f.shards[1]))
+	require.ErrorContains(t, download(directory, f.whole), "in 3 parts")
+
+	upstream := &remote.Upstream{Sources: client.NewSourceSet(f.shards[1]), Source: f.whole.source.Headers.Source()}
+	upstream.GetAttestors = func(context.Context, uint64) (ledger.AttestorSet, error) { return f.whole.source.GetAttestors(), nil }
+	var followers []*remote.Follower
+	var readers []*index.Reader
+	for _, part := range index.ListParts(directory) {
+		writer, err := index.OpenWriter(t.Context(), index.WriterConfig{Directory: part.Directory, Source: upstream.Source, Shard: part.Shard, Logger: f.whole.config.Logger})
+		require.NoError(t, err)
+		defer writer.Close()
+		followers, readers = append(followers, &remote.Follower{Upstream: upstream, Writer: writer, Logger: f.whole.config.Logger}), append(readers, writer.Reader)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	stopFollowers := func() { cancel(); running.Wait() }
+	defer stopFollowers()
+	running.Go(func() { remote.RunFollowers(ctx, followers) })
+	f.growChain(t, 7*stripeLength, f.shards...)
+
+	opened, closeIndex, err := remote.Open(t.Context(), nil, directory)
+	require.NoError(t, err)
+	defer closeIndex()
+	scopes, expected, actual := []claim.Scope{f.newScope(0), f.newScope(1), f.newScope(2)}, make([]index.CountResult, 3), make([]index.CountResult, 3)
+	f.whole.source.Index.CountEvents(t.Context(), scopes, expected)
+	for _, counted := range []index.Index{opened, index.AlignParts(readers)} {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			counted.CountEvents(ctx, scopes, actual)
+			require.Equal(t, expected, actual)
+		}, waitTimeout, pollInterval)
+	}
+
+	stopFollowers()
+	f.growChain(t, 7*stripeLength+3, f.shards...)
+	blocks, err := upstream.FetchCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, blocks.BuildIndex(t.Context(), followers[1].Writer, nil))
+	index.AlignParts(readers).CountEvents(t.Context(), scopes, actual)
+	require.Equal(t, expected[1].Count, actual[1].Count)
+	require.Equal(t, apierror.RangeNotCovered, apierror.ReasonOf(actual[0].Err), "a response has one checkpoint")
+}
