@@ -98,7 +98,7 @@ func TestSourceDirectoriesOfAnEarlierReleaseOpenWhole(t *testing.T) {
 			opened, err := openSourceWithFlags(t, copySourceFixture(t, name))
 			require.NoError(t, err)
 			defer opened.Close()
-			for _, nextHeight := range []uint64{opened.Headers.NextHeight(), opened.Index.NextHeight(), opened.Groups.NextHeight()} {
+			for _, nextHeight := range []uint64{opened.Headers.NextHeight(), opened.Index.NextHeight()} {
 				require.EqualValues(t, fixtureBlockCount, nextHeight)
 			}
 			headers, err := opened.Headers.ReadHeaders(0, fixtureBlockCount-1)
@@ -110,6 +110,7 @@ func TestSourceDirectoriesOfAnEarlierReleaseOpenWhole(t *testing.T) {
 			}
 			require.NoError(t, opened.Build(t.Context(), sourcetest.IgnoreProgress))
 			require.Equal(t, opened.Headers.NextHeight()-1, opened.GetCheckpoint().Height)
+			require.Equal(t, opened.Headers.NextHeight(), opened.Groups.NextHeight(), "the tables of format 1 are built again")
 		})
 	}
 }

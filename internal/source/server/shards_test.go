@@ -463,7 +463,7 @@ func TestDownloadOfAllShardsIsOneIndexThatFollowsTheChain(t *testing.T) {
 
 	opened, closeIndex, err := remote.Open(t.Context(), nil, directory)
 	require.NoError(t, err)
-	defer closeIndex()
+	defer func() { require.NoError(t, closeIndex()) }()
 	scopes, expected, actual := []claim.Scope{f.newScope(0), f.newScope(1), f.newScope(2)}, make([]index.CountResult, 3), make([]index.CountResult, 3)
 	f.whole.source.Index.CountEvents(t.Context(), scopes, expected)
 	for _, counted := range []index.Index{opened, index.AlignParts(readers)} {
