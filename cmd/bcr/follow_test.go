@@ -202,13 +202,24 @@ func TestFollowReportsANewLoanOfALiquidatedWallet(t *testing.T) {
 	require.Regexp(t, `^time,.*\n.*,EVENTS_FOUND,.*first-loan\r?\n.*,EVENTS_FOUND,.*second-loan\r?\n$`, string(output))
 }
 
-// followLargeBlocks liquidates 25,000 wallets of a followed book in each of blockCount consecutive blocks, and calls
-// injectFault after half of the alerts. It checks that each wallet is reported, and that no other row appears until the blocks
-// are final. It returns the time until the last alert.
-func followLargeBlocks(t testing.TB, config devnet.Config, blockCount int, blockInterval string, injectFault func(*devnet.Cluster)) time.Duration {
+// largeBlocks describes a run of followLargeBlocks.
+type largeBlocks struct {
+	daemons       devnet.Config
+	blockCount    int
+	blockInterval string
+	// killsKeeper kills a keeper after half of the alerts.
+	killsKeeper bool
+	// toleratesLag makes the result independent of the machine's speed: max_lag is an hour, and the stream may fall behind.
+	toleratesLag bool
+}
+
+// followLargeBlocks liquidates 25,000 wallets of a followed book in each of several consecutive blocks. It checks that each wallet is
+// reported, and that no other row appears until the blocks are final. It returns the time until the last alert.
+func followLargeBlocks(t testing.TB, run largeBlocks) time.Duration {
 	const blockEventCount = 25_000
+	config, blockCount := run.daemons, run.blockCount
 	eventCount := blockCount * blockEventCount
-	config.ReplicaCount, config.SourceArgs = 3, []string{"--block-interval", blockInterval}
+	config.ReplicaCount, config.SourceArgs = 3, []string{"--block-interval", run.blockInterval}
 	f := startFollowedBook(t, config, eventCount+1)
 	getWallet := func(index int) common.Address { return common.HexToAddress(fmt.Sprintf("0xb1%038x", index)) }
 	var rows bytes.Buffer
@@ -216,7 +227,11 @@ func followLargeBlocks(t testing.TB, config devnet.Config, blockCount int, block
 		fmt.Fprintln(&rows, hexfield.FormatAddress(getWallet(i)))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "book.csv"), rows.Bytes(), 0o600))
-	f.startCommand()
+	if run.toleratesLag {
+		f.startCommand("--max-lag=1h")
+	} else {
+		f.startCommand()
+	}
 	f.waitForRows("CLEAN", eventCount+1)
 
 	terms := f.filter.Terms()
@@ -230,9 +245,12 @@ func followLargeBlocks(t testing.TB, config devnet.Config, blockCount int, block
 	require.NoError(t, err)
 	startTime := time.Now()
 	f.waitForRows("EVENTS_FOUND", eventCount/2+1)
-	injectFault(f.Cluster)
+	if run.killsKeeper {
+		f.Keepers[0].Kill()
+	}
 	f.waitForRows("EVENTS_FOUND", eventCount)
 	duration := time.Since(startTime)
+	f.waitForRows("CLEAN", 1)
 
 	registry := devnettest.NewClient(t, f.Cluster)
 	require.Eventually(t, func() bool {
@@ -247,8 +265,12 @@ func followLargeBlocks(t testing.TB, config devnet.Config, blockCount int, block
 	for row := range strings.Lines(string(output)) {
 		rowCounts[strings.Join(strings.SplitN(row, ",", 6)[3:5], " ")]++
 	}
+	behindCount := rowCounts["UNKNOWN STREAM_BEHIND"]
+	if run.toleratesLag {
+		delete(rowCounts, "UNKNOWN STREAM_BEHIND")
+	}
 	require.Len(t, rowCounts, 3, "expected only the header, CLEAN and EVENTS_FOUND: %v", rowCounts)
-	require.Equal(t, eventCount+1, bytes.Count(output, []byte(",CLEAN,")))
+	require.InDelta(t, eventCount+1, rowCounts["CLEAN "], float64(behindCount), "CLEAN repeats only after STREAM_BEHIND")
 	require.Equal(t, eventCount, f.eventRowCount)
 	require.Equal(t, "CLEAN", f.verdicts[eventCount+1])
 	report, err := runBinary(t.Context(), devnettest.BuildBinary(t), devnettest.ListClientVariables(f.Cluster), "audit")
@@ -256,23 +278,38 @@ func followLargeBlocks(t testing.TB, config devnet.Config, blockCount int, block
 	return duration
 }
 
-var redundantDaemons = devnet.Config{WatcherCount: 3, DesignatedCount: 3, SweepThreshold: 2, KeeperCount: 2}
+var (
+	redundantDaemons = devnet.Config{WatcherCount: 3, DesignatedCount: 3, SweepThreshold: 2, KeeperCount: 2}
+	// With singleDaemons, no other watcher or keeper can hide that one stalls at a large block.
+	singleDaemons = devnet.Config{WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1}
+)
 
 func TestLargeBlocksInterruptNoCleanAndLoseNoAlert(t *testing.T) {
-	killKeeper := func(cluster *devnet.Cluster) { cluster.Keepers[0].Kill() }
-	for _, blockCount := range []int{1, 20} {
-		t.Run(fmt.Sprint(blockCount), func(t *testing.T) { followLargeBlocks(t, redundantDaemons, blockCount, "1s", killKeeper) })
+	for _, blockCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(blockCount), func(t *testing.T) {
+			followLargeBlocks(t, largeBlocks{daemons: redundantDaemons, blockCount: blockCount, blockInterval: "1s", killsKeeper: true, toleratesLag: true})
+		})
 	}
 }
 
-// No other watcher or keeper can hide that one stalls at a large block.
 func TestOneWatcherAndOneKeeperFollowLargeBlocks(t *testing.T) {
-	followLargeBlocks(t, devnet.Config{WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1}, 20, "1s", func(*devnet.Cluster) {})
+	followLargeBlocks(t, largeBlocks{daemons: singleDaemons, blockCount: 3, blockInterval: "1s", toleratesLag: true})
+}
+
+// BenchmarkLargeBlocksInRealTime fails unless the cluster follows 25,000 liquidations a second within the default max_lag.
+func BenchmarkLargeBlocksInRealTime(b *testing.B) {
+	for name, run := range map[string]largeBlocks{
+		"1 block and a keeper crash":                {daemons: redundantDaemons, blockCount: 1, blockInterval: "1s", killsKeeper: true},
+		"20 blocks and a keeper crash":              {daemons: redundantDaemons, blockCount: 20, blockInterval: "1s", killsKeeper: true},
+		"20 blocks with one watcher and one keeper": {daemons: singleDaemons, blockCount: 20, blockInterval: "1s"},
+	} {
+		b.Run(name, func(b *testing.B) { b.ReportMetric(followLargeBlocks(b, run).Seconds(), "last-alert-s") })
+	}
 }
 
 // BenchmarkLargeBlocks has 20 blocks that arrive almost together, as those of one finalized epoch of Ethereum do.
 func BenchmarkLargeBlocks(b *testing.B) {
-	b.ReportMetric(followLargeBlocks(b, redundantDaemons, 20, "50ms", func(*devnet.Cluster) {}).Seconds(), "last-alert-s")
+	b.ReportMetric(followLargeBlocks(b, largeBlocks{daemons: redundantDaemons, blockCount: 20, blockInterval: "50ms"}).Seconds(), "last-alert-s")
 }
 
 // BenchmarkFollowBook measures the time from when GetVerdict shows a change until the output file has its last row.
