@@ -81,9 +81,15 @@ func (r *run) isRightBody(planned *Claim, body []byte, block *ledger.Block) bool
 		return false
 	}
 	members, err := claim.Members(packed).Decode()
+	var logIndexes []uint32
 	for i, member := range members {
-		if i > 0 && member.Compare(members[i-1].Position) <= 0 || member.Height < uint64(planned.FromHeight) || member.Height > uint64(planned.ThroughHeight) ||
-			!r.isMatch(planned, member.Position, block) || member.LeafHash() != block.Events[member.LogIndex].LeafHash() {
+		if member.Height < uint64(planned.FromHeight) || member.Height > uint64(planned.ThroughHeight) || i > 0 && member.Compare(members[i-1].Position) <= 0 {
+			return false
+		}
+		if i == 0 || member.Height != members[i-1].Height {
+			logIndexes = r.truth.listMatches(planned, member.Height, block)
+		}
+		if !slices.Contains(logIndexes, member.LogIndex) || !bytes.Equal(member.AppendPacked(nil), block.Events[member.LogIndex].AppendPacked(nil)) {
 			return false
 		}
 	}
