@@ -27,7 +27,8 @@ export interface FailoverOptions {
   attemptTimeoutMs?: number;
   /**
    * The time after which a call, or a stream without a response, starts no further attempt. Default 15 s. A call first tries
-   * every URL if this is at most attemptTimeoutMs, or if it uploads over 128 kB of members.
+   * every URL if it uploads over 128 kB of members. So does one for which this is at most attemptTimeoutMs, until two attempts
+   * have timed out, or one while every server was silent.
    */
   retryTimeoutMs?: number;
   fetch?: typeof fetch;
@@ -111,14 +112,16 @@ export class FailoverTransport implements Transport {
   ) {
     const isWrite = method.parent === RegistryService && method.idempotency !== MethodOptions_IdempotencyLevel.NO_SIDE_EFFECTS;
     const callDeadline = performance.now() + (callTimeoutMs || Infinity);
-    const retryDeadline = performance.now() + this.#retryTimeoutMs;
+    const startTime = performance.now();
+    const retryDeadline = startTime + this.#retryTimeoutMs;
     const { provenMembers } = input as { provenMembers?: Uint8Array };
     const uploadMs = (provenMembers?.length ?? 0) / minUploadBytesPerMs;
     let timeoutMs = this.#attemptTimeoutMs + uploadMs;
     let mayBeApplied = false;
     let lastFailure!: RegistryError;
-    let hasTriedAll = false;
+    let hasTriedEnough = false;
     let hasTimedOut = false;
+    let timeoutCount = 0;
     const isBounded = this.#retryTimeoutMs > this.#attemptTimeoutMs && uploadMs <= maxBoundedUploadMs;
     // The refusal of a proxy or a source holds only for its own URL.
     const refusingServers = new Set<Server>();
@@ -128,7 +131,7 @@ export class FailoverTransport implements Transport {
     const attempts = this.#iterateAttempts(probeDelayMs + uploadMs, signal, () => lackedQuorum && !unconfirmed);
     for await (const { server, attempt, isAvoided, endsRound } of attempts) {
       if (unconfirmed && isAvoided) break;
-      hasTriedAll ||= endsRound;
+      hasTriedEnough ||= endsRound;
       // After any other failure the attempt keeps its timeout, so that a slow refusal does not become an unknown outcome.
       const deadline = isBounded && hasTimedOut ? Math.min(callDeadline, retryDeadline) : callDeadline;
       try {
@@ -157,10 +160,15 @@ export class FailoverTransport implements Transport {
         lackedQuorum ||= failure.reason === Reason.NO_QUORUM;
         if (failure.reason !== Reason.OVERLOADED) recordFailure(server);
         hasTimedOut = ConnectError.from(error).code === Code.DeadlineExceeded;
-        if (hasTimedOut) timeoutMs *= timeoutGrowthFactor;
+        if (hasTimedOut) {
+          timeoutMs *= timeoutGrowthFactor;
+          timeoutCount++;
+          // Each further server would cost a longer timeout, and the probes have shown whether any of them answers.
+          hasTriedEnough ||= uploadMs <= maxBoundedUploadMs && (timeoutCount > 1 || this.#servers.isSilentSince(startTime));
+        }
       }
       const now = performance.now();
-      if ((unconfirmed && endsRound) || now >= callDeadline || ((isBounded || hasTriedAll) && now >= retryDeadline)) break;
+      if ((unconfirmed && endsRound) || now >= callDeadline || ((isBounded || hasTriedEnough) && now >= retryDeadline)) break;
     }
     if (unconfirmed) return unconfirmed;
     throw mayBeApplied ? getWriteOutcome(lastFailure) : lastFailure;

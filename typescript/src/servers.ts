@@ -95,6 +95,11 @@ export class ServerSet {
     return { server, isAvoided };
   }
 
+  /** Reports whether no server has sent anything since time. */
+  isSilentSince(time: number): boolean {
+    return this.#servers.every((server) => server.heardAt < time);
+  }
+
   /** Returns the servers that have sent nothing since a round of probes within the last failurePenaltyMs. */
   listKnownSilent(): Server[] {
     const now = performance.now();

@@ -117,6 +117,23 @@ for (const [name, firstAnswer] of Object.entries({
   });
 }
 
+for (const [name, answerProbe, expectedCount] of [
+  ["silent sources", withholdResponse, 1],
+  ["sources that answer only probes", sendSuccess, 2],
+]) {
+  test(`a call to ${name} ends after ${expectedCount} attempt timeouts`, async () => {
+    let attemptCount = 0;
+    const fetch = async (url, request) => {
+      if (url.endsWith("/readyz")) return answerProbe(request);
+      attemptCount++;
+      return withholdResponse(request);
+    };
+    const source = createSource(sevenUrls, { fetch, attemptTimeoutMs: 4000, retryTimeoutMs: 1000 });
+    await assert.rejects(source.prepareClaim({}), { reason: Reason.UNAVAILABLE });
+    assert.equal(attemptCount, expectedCount);
+  });
+}
+
 test("a call ends if the response of the only source is lost", async () => {
   const fetch = (_, request) => withholdResponse(request);
   const source = createSource([sevenUrls[0]], { fetch, attemptTimeoutMs: 50, retryTimeoutMs: 25 });
