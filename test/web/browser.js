@@ -32,7 +32,8 @@ async function openPage(browser, testContext, options) {
 /** Saves a screenshot if BCR_SCREENSHOTS names a directory. */
 export async function saveScreenshot(page, name, options) {
   const directory = process.env.BCR_SCREENSHOTS;
-  if (directory) await page.screenshot({ path: join(directory, `${name.replace(/\W+/g, "-")}.png`), ...options });
+  if (directory && !page.isClosed())
+    await page.screenshot({ path: join(directory, `${name.replace(/\W+/g, "-")}.png`), ...options });
 }
 
 /** Waits until element is visible, and returns its bounding box. A page can replace the element between those two steps. */

@@ -56,6 +56,8 @@ export interface RequestStore {
 export interface SubmitOptions extends RetryOptions {
   /** Called once a signed claim is in the store, which precedes any further network call. */
   onStored?: () => void;
+  /** Called for each seal, so that the caller knows of its bond even if a later step fails. */
+  onSealed?: (seal: SubmitClaimResponse, claim: Claim) => void;
 }
 
 /** Returns a client of the sources at urls. The default attemptTimeoutMs is 30 s, to prove a long history. */
@@ -164,7 +166,7 @@ export class Account {
    * which the registry holds is deleted instead, and the call rejects with OUTCOME_UNKNOWN. One that has expired, that precedes
    * an unfreeze, or whose range has been claimed since, is deleted too, and the result is undefined.
    */
-  async resendStoredClaim(wallet: string, options: RetryOptions = {}): Promise<SubmitClaimResponse | undefined> {
+  async resendStoredClaim(wallet: string, options: SubmitOptions = {}): Promise<SubmitClaimResponse | undefined> {
     const state = await this.client.registry.getRegistry({}, options);
     const key = this.#getStoreKey(wallet, state);
     const stored = await this.#loadRequest(wallet, state);
@@ -298,7 +300,7 @@ export class Account {
   }
 
   /** Deletes key from the store once the outcome of request is known. The result is undefined if another claim has taken its range. */
-  async #sendClaim(key: string, stored: StoredClaim, state: GetRegistryResponse, options: RetryOptions, mayBeApplied: boolean) {
+  async #sendClaim(key: string, stored: StoredClaim, state: GetRegistryResponse, options: SubmitOptions, mayBeApplied: boolean) {
     // An earlier release stored no condition.
     const request = { ...stored.request, firstUnseenSequence: stored.request.firstUnseenSequence || state.claimCount + 1n };
     let isResend = mayBeApplied;
@@ -309,6 +311,7 @@ export class Account {
     };
     try {
       const seal = await sendUntilKnown(sendRequest, options, mayBeApplied);
+      if (seal) options.onSealed?.(seal, requireField(request.claim, "claim"));
       await this.store.delete(key);
       return seal;
     } catch (error) {

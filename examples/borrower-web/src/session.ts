@@ -24,13 +24,16 @@ import {
 } from "@wuyan-lending/bcr";
 import { del, get, keys, set } from "idb-keyval";
 import { isAddress } from "viem";
-import { describeError, describeStoredClaim, noClaimNeededText, submissionTexts } from "./text";
+import { describeError, describeSeal, describeStoredClaim, noClaimNeededText, submissionTexts } from "./text";
 import { getSigner } from "./wallet";
 
 const pollIntervalMs = 1000;
 const shownClaimCount = 5;
 const shownOtherClaimCount = 2;
+const maxOpenClaimCount = 20;
 const maxHeightsPerRequest = 256;
+const defaultMaxAgeMs = 86_400_000n;
+const bondPattern = /^\d{1,19}$/;
 const defaultPolicyName = "never-liquidated";
 /** The value of the windowMs field that requires only the policy's minimum. */
 export const policyWindowValue = "policy";
@@ -39,6 +42,8 @@ export const policyWindowValue = "policy";
 export interface Config {
   replicaUrls: string[];
   sourceUrls: string[];
+  /** The registry_id of the genesis file. */
+  registryId?: string;
   /** The name of the unit in which the registry keeps balances. The default is "units". */
   unit?: string;
   /** Outputs of `bcr policy show --json`. Each replaces the built-in policy of the same name. */
@@ -49,10 +54,14 @@ export type Fields = Record<"policy" | "wallet" | "bond" | "windowMs", string>;
 
 /** What the registry holds about the selected wallet and policy. */
 export interface Status {
+  /** The policy with the bond and window of the form. */
+  requirements: Policy;
   verdict: Verdict;
   balance: GetBalanceResponse;
   /** The account's open and most recent claims about the wallet, oldest first. */
   claims: SealedClaim[];
+  /** The account's newest open claims about other wallets. */
+  otherWalletClaims: SealedClaim[];
 }
 
 /** A plan, and what the borrower should know before signing it. */
@@ -96,6 +105,8 @@ export class Session {
   notice = "";
   actionError = "";
   statusError = "";
+  /** Describes each claim that the latest action sealed, until a status lists it. */
+  sealTexts: string[] = [];
   /** The account whose claim the running action submits, if any. */
   #submitter?: string;
   #registryId = "";
@@ -105,7 +116,7 @@ export class Session {
     readonly config: Config,
     readonly onChange: () => void,
   ) {
-    this.client = new Client({ replicaUrls: config.replicaUrls, retryTimeoutMs: 5000 });
+    this.client = new Client({ replicaUrls: config.replicaUrls, registryId: config.registryId, retryTimeoutMs: 5000 });
     this.#source = createSource(config.sourceUrls, { retryTimeoutMs: 5000 });
   }
 
@@ -113,12 +124,18 @@ export class Session {
     return this.policies.find(({ name }) => name === this.fields.policy) ?? this.policies[0];
   }
 
+  /** Reports whether the policy can require windowMs: a longer claim exceeds its max_age by the time that it is final. */
+  #isWithinMaxAge(windowMs: bigint): boolean {
+    return this.policy.target.case === "throughHeight" || windowMs < (this.policy.maxAgeMs || defaultMaxAgeMs);
+  }
+
   /** The shortest window that the policy and the registry allow, and some longer ones. */
   get windowChoices(): bigint[] {
     const { minWindowMs = 0n, maxWindowMs = 0n } = this.limits ?? {};
     const shortestMs = minWindowMs > this.policy.minWindowMs ? minWindowMs : this.policy.minWindowMs;
     const commonChoices = [1, 10, 60, 120, 360, 720, 1440, 4320, 10_080].map((minutes) => BigInt(minutes) * 60_000n);
-    return [shortestMs, ...commonChoices.filter((windowMs) => shortestMs < windowMs && windowMs <= maxWindowMs)];
+    const isAllowed = (windowMs: bigint) => shortestMs < windowMs && windowMs <= maxWindowMs && this.#isWithinMaxAge(windowMs);
+    return [shortestMs, ...commonChoices.filter(isAllowed)];
   }
 
   /** Whether the policy accepts existing claims with a window that the registry does not allow for a new one. */
@@ -130,6 +147,17 @@ export class Session {
   get windowMs(): bigint | undefined {
     if (this.hasPolicyWindowChoice && this.fields.windowMs === policyWindowValue) return undefined;
     return this.windowChoices.find((windowMs) => String(windowMs) === this.fields.windowMs) ?? this.windowChoices[0];
+  }
+
+  /** Returns the policy of a lender who requires the bond and window of the form. */
+  #buildRequirements(): Policy {
+    const { policy, windowMs } = this;
+    const bond = BigInt(this.fields.bond);
+    return {
+      ...policy,
+      minBond: bond > policy.minBond ? bond : policy.minBond,
+      minWindowMs: windowMs !== undefined && this.#isWithinMaxAge(windowMs) ? windowMs : policy.minWindowMs,
+    };
   }
 
   /** Connects the wallet, restores the account's form, and resends the claims that were signed before a reload. */
@@ -204,7 +232,7 @@ export class Session {
   updateFields(changes: Partial<Fields>): void {
     this.fields = { ...this.fields, ...changes };
     this.notice = this.actionError = "";
-    if ("wallet" in changes || "policy" in changes) this.#restartPolling();
+    if (Object.keys(changes).length > 0) this.#restartPolling();
     this.onChange();
   }
 
@@ -213,7 +241,7 @@ export class Session {
       const { wallet, bond } = this.fields;
       if (!isAddress(wallet))
         throw new Error("The wallet must be 0x and 40 hex digits, with a valid checksum if it has capitals.");
-      if (!/^\d+$/.test(bond)) throw new Error("The bond must be a whole number, such as 1000.");
+      if (!bondPattern.test(bond)) throw new Error("The bond must be a whole number, such as 1000.");
       localStorage.setItem(account.signer.address, JSON.stringify(this.fields));
       // The plan has the window that the form displayed. If the current limits refuse it, the form then offers those.
       const request = { wallet, policy: this.policy, bond: BigInt(bond), windowMs: this.windowMs };
@@ -301,17 +329,19 @@ export class Session {
       this.#setActivity(activity);
       return send({
         onRetry: () => this.#setActivity(submissionTexts.retrying),
+        onSealed: (seal, claim) => this.sealTexts.push(describeSeal(seal, claim, this.config.unit)),
       });
     });
   }
 
   async #runAction(activity: string, action: () => Promise<void>): Promise<void> {
     this.notice = this.actionError = "";
+    this.sealTexts = [];
     this.#setActivity(activity);
     try {
       await action();
     } catch (error) {
-      this.actionError = await this.#describeFailure(error);
+      this.actionError = [...this.sealTexts, await this.#describeFailure(error)].join(" ");
     }
     this.#submitter = undefined;
     this.#setActivity("");
@@ -324,7 +354,8 @@ export class Session {
     if (!this.#submitter) return describeError(error);
     if (await this.#hasStoredClaim(this.#submitter)) return `${describeError(error)} ${submissionTexts.stored}`;
     const isUnknown = error instanceof RegistryError && error.reason === Reason.OUTCOME_UNKNOWN;
-    return `${describeError(error)} ${isUnknown ? submissionTexts.discarded : submissionTexts.dropped}`;
+    const droppedText = this.sealTexts.length > 0 ? submissionTexts.remainderDropped : submissionTexts.dropped;
+    return `${describeError(error)} ${isUnknown ? submissionTexts.discarded : droppedText}`;
   }
 
   #setActivity(activity: string): void {
@@ -337,7 +368,7 @@ export class Session {
     this.#polling = new AbortController();
     this.status = undefined;
     this.statusError = "";
-    if (isAddress(this.fields.wallet)) void this.#pollStatus(this.#polling.signal);
+    if (isAddress(this.fields.wallet) && bondPattern.test(this.fields.bond)) void this.#pollStatus(this.#polling.signal);
   }
 
   async #pollStatus(signal: AbortSignal): Promise<void> {
@@ -348,6 +379,7 @@ export class Session {
       );
       if (signal.aborted) return;
       if (this.notice === noClaimNeededText && mayNeedNewClaim(this.status, update.status)) this.notice = "";
+      if (update.status && !this.activity) this.sealTexts = [];
       Object.assign(this, update);
       this.onChange();
       await waitForNextPoll();
@@ -368,17 +400,22 @@ export class Session {
   async #readStatus(signal: AbortSignal): Promise<Status> {
     const { wallet } = this.fields;
     const account = this.account?.signer.address;
+    const requirements = this.#buildRequirements();
+    const openQuery = { account, status: ClaimStatus.OPEN, newestFirst: true, pageSize: maxOpenClaimCount };
     const query = { subject: wallet, account, fromSequence: this.status?.claims[0]?.sequence };
     let previousClaims = await this.client.listClaims(query, { signal });
     for (;;) {
-      const [verdict, balance] = await Promise.all([
-        this.client.getVerdict(wallet, this.policy, { signal }),
+      const [verdict, balance, open] = await Promise.all([
+        this.client.getVerdict(wallet, requirements, { signal }),
         this.client.registry.getBalance({ account }, { signal }),
+        this.client.registry.listClaims(openQuery, { signal }),
       ]);
       const claims = await this.client.listClaims(query, { signal });
       const isShown = (claim: SealedClaim, index: number) =>
         claim.status === ClaimStatus.OPEN || index >= claims.length - shownClaimCount;
-      if (formatStatuses(claims) === formatStatuses(previousClaims)) return { verdict, balance, claims: claims.filter(isShown) };
+      const otherWalletClaims = open.claims.filter(({ claim }) => claim?.scope?.subject.toLowerCase() !== wallet.toLowerCase());
+      if (formatStatuses(claims) === formatStatuses(previousClaims))
+        return { requirements, verdict, balance, claims: claims.filter(isShown), otherWalletClaims };
       previousClaims = claims;
     }
   }

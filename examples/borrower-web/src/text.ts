@@ -10,6 +10,7 @@ import {
   RegistryError,
   type Scope,
   type SealedClaim,
+  type SubmitClaimResponse,
   type Verdict,
   VerdictKind,
   VerdictReason,
@@ -34,6 +35,7 @@ export const submissionTexts = {
     "The service is unavailable, so your signed claim is not confirmed yet. This page keeps trying, and it is safe to reload. Do not sign again.",
   stored: "Your signed claim is saved in this browser, but is not confirmed. Reload to resend it; it locks at most one bond.",
   dropped: "This claim was not submitted, and locked no bond. To try again, sign it again.",
+  remainderDropped: "The remaining claims were not submitted, and locked no bond. To try again, sign them again.",
   gone: "The claim that you signed earlier is no longer waiting. If it is not listed under its wallet, it locked no bond: it expired, the registry was unfrozen, or its history was claimed in the meantime.",
   discarded: "This page will not send it again. If an earlier attempt reached the registry, it is listed under its wallet.",
   blocking:
@@ -75,6 +77,10 @@ export function describeStoredClaim({ scope, bond, windowMs }: Claim, unit?: str
   return `The claim that you signed earlier (wallet ${scope?.subject}, bond ${formatAmount(bond, unit)}, window ${formatDuration(windowMs)})`;
 }
 
+export function describeSeal({ sequence }: SubmitClaimResponse, { bond }: Claim, unit?: string): string {
+  return `Claim ${sequence} was submitted, and locked ${formatAmount(bond, unit)}.`;
+}
+
 const markSuffixes: Record<EventMark, string> = {
   [EventMark.UNSPECIFIED]: "",
   [EventMark.THIRD_PARTY_PAYMENT]: " (paid by a liquidator or another account)",
@@ -88,7 +94,6 @@ export function describeEvent(event?: Event): string {
 }
 
 const verdictDetails: Partial<Record<VerdictReason, string>> = {
-  [VerdictReason.HISTORY_UNCLAIMED]: "Part of this wallet's history has no claim that meets the policy. Submit one below.",
   [VerdictReason.HISTORY_OPEN]: "The history is claimed. Lenders can rely on it once the claim is final.",
   [VerdictReason.TAIL_UNSWEPT]: "The watchers have not checked the latest blocks yet. You need to do nothing.",
   [VerdictReason.TAIL_UNCLAIMED]:
@@ -100,6 +105,7 @@ const verdictDetails: Partial<Record<VerdictReason, string>> = {
 export function summarizeVerdict(
   { kind, reason, event, sweptHeight, sweptTimestamp, finalHeight }: Verdict,
   policyName: string,
+  hasOpenClaim: boolean,
 ): Summary {
   if (kind === VerdictKind.CLEAN) {
     const age = formatDuration(BigInt(Date.now()) - sweptTimestamp * 1000n);
@@ -109,6 +115,11 @@ export function summarizeVerdict(
   if (kind === VerdictKind.EVENTS_FOUND) {
     const className = policyName === "borrows" || policyName === "repayments" ? "success" : "failure";
     return { title: "EVENTS FOUND", detail: `Lenders see ${describeEvent(event)}.`, className };
+  }
+  if (reason === VerdictReason.HISTORY_UNCLAIMED) {
+    const nextStep = hasOpenClaim ? "Your open claim does not change that." : "Submit one below.";
+    const detail = `Part of this wallet's history has no claim with the policy, bond and window of the form. ${nextStep}`;
+    return { title: VerdictKind[kind], detail, className: "warning" };
   }
   const detail = verdictDetails[reason] ?? "The registry is behind the chain. Only its operator can fix that.";
   return { title: VerdictKind[kind], detail, className: "warning" };
@@ -152,7 +163,5 @@ export function describeError(error: unknown): string {
   if (error.reason === Reason.SUPERSEDED) return "Your account made another claim about this wallet in the meantime.";
   if (error.reason === Reason.OUTCOME_UNKNOWN) return `The service gave no answer. (${error.message})`;
   if (error.reason === Reason.EXPIRED) return "The request expired before it reached the registry.";
-  return error.retryable
-    ? `The service is unavailable. Your funds are not affected. (${error.message})`
-    : `Refused: ${error.message}.`;
+  return error.retryable ? `The service is unavailable. (${error.message})` : `Refused: ${error.message}.`;
 }

@@ -1,4 +1,4 @@
-import { type Account, ClaimStatus, hashFilter, type SealedClaim } from "@wuyan-lending/bcr";
+import { type Account, ClaimStatus, hashFilter, type SealedClaim, type Verdict } from "@wuyan-lending/bcr";
 import { html, nothing } from "lit-html";
 import { guard } from "lit-html/directives/guard.js";
 import { policyWindowValue, type Review, type Session, type Status } from "./session";
@@ -41,23 +41,27 @@ function renderIntroduction(session: Session) {
 }
 
 function renderStatus(session: Session) {
-  const placeholder = html`<h2>${session.statusError ? "No verdict is available" : "Verdict: …"}</h2>`;
+  const placeholder = html`
+    <h2>${session.statusError ? "No verdict is available" : "Verdict: …"}</h2>
+    ${session.sealTexts.map((text) => html`<p>${text}</p>`)}`;
   return html`<section aria-label="Status">${session.status ? renderVerdict(session, session.status) : placeholder}</section>`;
 }
 
-function renderVerdict(session: Session, { verdict, claims, balance }: Status) {
-  const { title, detail, className } = summarizeVerdict(verdict, session.policy.name);
+function renderVerdict(session: Session, { requirements, verdict, claims, otherWalletClaims, balance }: Status) {
+  const { name, minBond, minWindowMs } = requirements;
+  const hasOpenClaim = claims.some(({ status }) => status === ClaimStatus.OPEN);
+  const { title, detail, className } = summarizeVerdict(verdict, name, hasOpenClaim);
   const { unit } = session.config;
   return html`
     <h2 aria-live="polite">Verdict: <span class=${className}>${title}</span></h2>
     <p>${detail}</p>
-    <small>${session.policy.name}, wallet ${verdict.wallet}</small>
-    ${claims.toReversed().map((claim) => renderClaim(session, claim, verdict.frozen))}
+    <small>${name}, bond ≥ ${formatAmount(minBond, unit)}, ${minWindowMs > 0n ? `window ≥ ${formatDuration(minWindowMs)}` : "any window"}, wallet ${verdict.wallet}</small>
+    ${[...claims.toReversed(), ...otherWalletClaims].map((claim) => renderClaim(session, claim, verdict))}
     <article>Your balance: ${formatAmount(balance.available, unit)} available, ${formatAmount(balance.escrowed, unit)} locked.</article>`;
 }
 
-function renderClaim({ client, policies, config }: Session, sealed: SealedClaim, isFrozen: boolean) {
-  const { title, detail, className } = summarizeClaim(sealed, isFrozen, config.unit);
+function renderClaim({ client, policies, config }: Session, sealed: SealedClaim, verdict: Verdict) {
+  const { title, detail, className } = summarizeClaim(sealed, verdict.frozen, config.unit);
   const scope = sealed.claim?.scope;
   const filterHash = hashFilter(scope?.filter);
   const policyName = policies.find((policy) => policy.filterHash === filterHash)?.name ?? "Another policy";
@@ -65,6 +69,7 @@ function renderClaim({ client, policies, config }: Session, sealed: SealedClaim,
     <article>
       <h3>Claim ${sealed.sequence}: <span class=${className}>${title}</span></h3>
       <p>${detail}</p>
+      ${scope?.subject === verdict.wallet ? nothing : html`<p>${scope?.subject ? `About another wallet: ${scope.subject}` : "About every wallet"}</p>`}
       <small>
         ${policyName}, blocks ${formatRange(scope)}.
         <a href="${client.currentUrl}/#/claim/${sealed.claimId}" target="_blank">Details</a>
