@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
@@ -22,6 +23,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
+	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -40,6 +42,8 @@ type runningSource struct {
 	// wallets has the blocks of sampled wallets, longest first.
 	wallets []sampledWallet
 	random  *rand.Rand
+	// isDirect sends each claim to the shard of its wallet.
+	isDirect bool
 }
 
 type sampledWallet struct {
@@ -146,8 +150,12 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 	for range concurrency {
 		callers.Go(func() {
 			for i := int(startedCount.Add(1)) - 1; i < b.N; i = int(startedCount.Add(1)) - 1 {
-				start := time.Now()
-				response, err := s.services[i%len(s.services)].PrepareClaim(b.Context(), requests[i])
+				start, service := time.Now(), s.services[i%len(s.services)]
+				if s.isDirect {
+					subject := common.HexToAddress(requests[i].GetClaim().GetScope().GetSubject())
+					service = s.services[segment.SelectShard(&subject, uint32(len(s.services)))]
+				}
+				response, err := service.PrepareClaim(b.Context(), requests[i])
 				if latencies[i] = time.Since(start); !assert.NoError(b, err) {
 					return
 				}
@@ -165,9 +173,11 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 
 // BenchmarkRunningSource prepares claims through HTTP. Give it a count, such as -benchtime 20000x.
 func BenchmarkRunningSource(b *testing.B) {
-	const concurrency = 128
+	const concurrency = 512
 	s := connectRunningSource(b)
 	b.Run("mix", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
 	b.Run("empty", func(b *testing.B) { s.measureClaims(b, concurrency, func(int, int) int { return 0 }) })
 	b.Run("large", func(b *testing.B) { s.measureClaims(b, 1, func(int, int) int { return claim.MaxMembers }) })
+	s.isDirect = true
+	b.Run("direct", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
 }
