@@ -11,6 +11,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var config node.Config
+	var canShed bool
 	command := &cobra.Command{
 		Use:   "node --data-dir DIRECTORY",
 		Short: "Run a replica on a file system and network that can fail (started by fault workloads)",
@@ -21,6 +22,9 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			config.FS, config.Dial = environment.FS(), environment.Dial
+			if canShed {
+				config.Network = environment
+			}
 			group, ctx := errgroup.WithContext(command.Context())
 			group.Go(func() error { return environment.Run(ctx) })
 			group.Go(func() error { return node.Run(ctx, config) })
@@ -28,6 +32,7 @@ func newNodeCommand() *cobra.Command {
 		},
 	}
 	cliflag.BindNode(command.Flags(), &config)
+	command.Flags().BoolVar(&canShed, "can-shed", false, "enable the fault shedding, which replaces the API's socket by one with default options")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	return command
 }

@@ -38,12 +38,16 @@ const (
 	// Partition separates the targets from the other replicas and, if they are a majority, from each other. As with TCP,
 	// data sent during a partition arrives after it, even if the sender has closed the connection.
 	Partition Kind = "partition"
+	// LossyPartition is a Partition that loses the data sent during it, and then resets those connections.
+	LossyPartition Kind = "lossy_partition"
 	// OneWayPartition blocks the connections that the target dials, or those that it accepts.
 	OneWayPartition Kind = "one_way_partition"
 	// PartialPartition separates the target from some of the other replicas.
 	PartialPartition Kind = "partial_partition"
 	// Delay adds Step.RoundTripMs, by default 1 to 300 ms, to the targets' peer connections.
 	Delay Kind = "delay"
+	// Shedding fails the connections with which the targets probe their own API, so they count as accepting no refutations.
+	Shedding Kind = "shedding"
 	// ClockOffset steps each target's wall clock by up to 30 days either way, and back at the end. It needs the patched
 	// time.Now of scripts/build-harness.
 	ClockOffset Kind = "clock_offset"
@@ -113,6 +117,9 @@ var (
 	attestorTargets = []Target{All, Any, Majority}
 	wholeCluster    = []Target{All}
 
+	// optionalKinds are drawn only if Config.Kinds names them.
+	optionalKinds = []Kind{LossyPartition, Shedding}
+
 	definitions = map[Kind]definition{
 		Kill:             {inject: (*fault).killReplicas, targets: everyTarget},
 		Pause:            {inject: (*fault).pauseReplicas, targets: everyTarget},
@@ -124,9 +131,11 @@ var (
 		EndpointOutage:   {inject: (*fault).interruptEndpoints, targets: attestorTargets},
 		WatchersCutOff:   {inject: (*fault).pauseWatchers, targets: wholeCluster},
 		Partition:        {inject: (*fault).partitionBothWays, targets: everyTarget, needsFaultNode: true},
+		LossyPartition:   {inject: (*fault).partitionBothWays, targets: everyTarget, needsFaultNode: true},
 		OneWayPartition:  {inject: (*fault).partitionOneWay, targets: singleTargets, needsFaultNode: true},
 		PartialPartition: {inject: (*fault).partitionPartially, targets: singleTargets, needsFaultNode: true},
 		Delay:            {inject: (*fault).delayConnections, targets: everyTarget, needsFaultNode: true},
+		Shedding:         {inject: (*fault).shedRefutations, targets: everyTarget, needsFaultNode: true},
 		ClockOffset:      {inject: (*fault).offsetWallClocks, targets: everyTarget, needsFaultNode: true},
 		PowerLoss:        {inject: (*fault).interruptPower, targets: everyTarget, needsFaultNode: true},
 		StalledDisk:      {inject: (*fault).stallDisks, targets: everyTarget, needsFaultNode: true},
@@ -147,7 +156,7 @@ var (
 	}
 )
 
-// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of keepers and hosts.
+// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of keepers and hosts, and optionalKinds.
 func ListKinds() []Kind { return listSupportedKinds(false) }
 
 // ListKeeperKinds returns the kinds whose targets are keepers, in alphabetical order.
@@ -155,7 +164,7 @@ func ListKeeperKinds() []Kind { return listSupportedKinds(true) }
 
 func listSupportedKinds(targetsKeepers bool) []Kind {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(definitions)), func(kind Kind) bool {
-		return definitions[kind].targetsKeepers != targetsKeepers || definitions[kind].needsHosts || (kind == ClockOffset && !faultnode.SupportsClockOffset)
+		return definitions[kind].targetsKeepers != targetsKeepers || definitions[kind].needsHosts || slices.Contains(optionalKinds, kind) || (kind == ClockOffset && !faultnode.SupportsClockOffset)
 	})
 }
 
@@ -184,6 +193,13 @@ type Step struct {
 	DurationMs int    `json:"duration_ms"`
 	// RoundTripMs is the delay that a Delay fault adds. The default is random.
 	RoundTripMs int `json:"round_trip_ms,omitempty"`
+	// RankGroups replaces Target, so that steps can refer to the same replicas. Rank 0 is the leader at the start of the run, and the
+	// other replicas follow in the order of their ids. The first group has the targets. With further groups, a Partition or a Delay
+	// affects only the connections between two groups.
+	RankGroups [][]int `json:"rank_groups,omitempty"`
+	// PeriodMs, unless it is 0, repeats the fault throughout DurationMs: it is in effect for the first ActiveMs of each period.
+	PeriodMs int `json:"period_ms,omitempty"`
+	ActiveMs int `json:"active_ms,omitempty"`
 }
 
 // Record describes a fault that was injected.
@@ -207,7 +223,7 @@ func (c Config) validateFields() error {
 	if c.MaxKeeperDurationMs != 0 && c.MaxKeeperDurationMs < c.MinDurationMs {
 		return errors.New("expected max_keeper_duration_ms to be 0 or at least min_duration_ms")
 	}
-	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds(), listHostKinds())
+	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds(), listHostKinds(), optionalKinds)
 	for _, kind := range c.listUsedKinds() {
 		if !slices.Contains(supportedKinds, kind) {
 			return fmt.Errorf("kind %q is not one of %v (%s needs scripts/build-harness)", kind, supportedKinds, ClockOffset)
@@ -216,6 +232,12 @@ func (c Config) validateFields() error {
 	for i, step := range c.Steps {
 		if targets := definitions[step.Kind].targets; step.Target != "" && !slices.Contains(targets, step.Target) {
 			return fmt.Errorf("step %d: target %q of %s is not one of %v", i, step.Target, step.Kind, targets)
+		}
+		if (step.PeriodMs != 0 || step.ActiveMs != 0) && (step.ActiveMs <= 0 || step.ActiveMs >= step.PeriodMs) {
+			return fmt.Errorf("step %d: expected 0 < active_ms < period_ms", i)
+		}
+		if len(step.RankGroups) > 0 && (step.Target != "" || len(step.RankGroups[0]) == 0) {
+			return fmt.Errorf("step %d: rank_groups excludes target, and its first group must not be empty", i)
 		}
 	}
 	return nil

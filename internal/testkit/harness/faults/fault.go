@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type fault struct {
 	random  *rand.Rand
 	// targets and others partition the replicas. Both are in random order.
 	targets, others []*devnet.Replica
+	// groups holds the replicas of Step.RankGroups.
+	groups [][]*devnet.Replica
 	// keeperIndexes are the targets of a fault of the keepers.
 	keeperIndexes []int
 	record        Record
@@ -132,4 +135,22 @@ func listIDs(replicas []*devnet.Replica) []uint64 {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// injectPeriodically calls inject once for each period of the step, or once if it has no period. One record covers all periods.
+func (f *fault) injectPeriodically(ctx context.Context, inject func(*fault, context.Context) error) error {
+	if f.step.PeriodMs == 0 {
+		return inject(f, ctx)
+	}
+	f.record.Detail = fmt.Sprintf("%d of every %d ms", f.step.ActiveMs, f.step.PeriodMs)
+	defer f.recordStart()()
+	for periodStart, end := f.record.Start, f.record.Start.Add(f.getHoldDuration()); periodStart.Before(end); {
+		occurrence := *f
+		occurrence.step.DurationMs = f.step.ActiveMs
+		periodStart = periodStart.Add(convertMilliseconds(f.step.PeriodMs))
+		if err := errors.Join(inject(&occurrence, ctx), wait.Sleep(ctx, time.Until(periodStart))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

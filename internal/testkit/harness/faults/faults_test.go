@@ -39,6 +39,8 @@ func TestInvalidConfigIsRejected(t *testing.T) {
 		`kind "reboot"`:   {Kinds: []Kind{"reboot"}},
 		`target "all"`:    {Steps: []Step{{Kind: EmptyDisk, Target: All}}},
 		"min_duration_ms": {MinDurationMs: 2, MaxDurationMs: 1},
+		"active_ms":       {Steps: []Step{{Kind: Pause, PeriodMs: 100, ActiveMs: 100}}},
+		"rank_groups":     {Steps: []Step{{Kind: Pause, Target: Leader, RankGroups: [][]int{{1}}}}},
 	} {
 		_, err := NewInjector(config, 1, "")
 		require.ErrorContains(t, err, expected)
@@ -46,7 +48,7 @@ func TestInvalidConfigIsRejected(t *testing.T) {
 }
 
 func TestFaultsOnRunningCluster(t *testing.T) {
-	launcher, err := NewInjector(Config{MeanGapMs: 1}, 1, devnettest.BuildHarnessBinary(t))
+	launcher, err := NewInjector(Config{MeanGapMs: 1, Steps: []Step{{Kind: Shedding}}}, 1, devnettest.BuildHarnessBinary(t))
 	require.NoError(t, err)
 	sourceDirectory := t.TempDir()
 	require.NoError(t, launcher.StartAttestors(sourceDirectory))
@@ -83,7 +85,12 @@ func TestFaultsOnRunningCluster(t *testing.T) {
 		_, err = injector.Run(t.Context(), cluster, time.Minute)
 		require.NoError(t, err)
 	})
-	for _, kind := range ListKinds() {
+	t.Run("a periodic fault of a rank has one record", func(t *testing.T) {
+		record := runStep(t, Step{Kind: Pause, RankGroups: [][]int{{1, 2}}, DurationMs: 500, PeriodMs: 200, ActiveMs: 50})
+		require.Len(t, record.ReplicaIDs, 2)
+		require.GreaterOrEqual(t, record.End.Sub(record.Start), 500*time.Millisecond)
+	})
+	for _, kind := range append(ListKinds(), optionalKinds...) {
 		t.Run("the cluster recovers from "+string(kind), func(t *testing.T) {
 			require.Equal(t, kind, runStep(t, Step{Kind: kind, DurationMs: 200}).Kind)
 		})

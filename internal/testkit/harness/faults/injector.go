@@ -34,6 +34,8 @@ type Injector struct {
 	sourceProxy *sourceProxy
 	// attestors is empty unless StartAttestors has started any.
 	attestors []*faultyAttestor
+	// rankedReplicas is indexed by the ranks of Step.RankGroups. It is empty unless a step has any.
+	rankedReplicas []*devnet.Replica
 
 	mutex      sync.Mutex
 	conditions map[uint64]faultnode.Conditions // by replica id
@@ -73,6 +75,7 @@ func (i *Injector) Close() {
 func (i *Injector) EditCommand(_ string, command *exec.Cmd) {
 	if i.needsFaultNode && command.Args[1] == "node" {
 		command.Path, command.Args[0] = i.harnessBinary, i.harnessBinary
+		command.Args = append(command.Args, fmt.Sprint("--can-shed=", slices.Contains(i.config.listUsedKinds(), Shedding)))
 	}
 	for _, running := range i.attestors {
 		if command.Args[1] == "source" {
@@ -116,6 +119,9 @@ func healCluster(cluster *devnet.Cluster) (err error) {
 }
 
 func (i *Injector) runSchedule(ctx context.Context, cluster *devnet.Cluster, endTime time.Time) error {
+	if err := i.rankReplicas(ctx, cluster); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	scheduleCtx, cancel := context.WithDeadline(ctx, endTime)
 	defer cancel()
@@ -183,11 +189,13 @@ func (i *Injector) runFault(ctx context.Context, next *fault) error {
 	}
 	if target := cmp.Or(next.step.Target, kind.targets[0]); kind.targetsKeepers {
 		next.selectKeepers(target)
+	} else if len(next.step.RankGroups) > 0 {
+		next.selectGroups()
 	} else if err := next.selectTargets(ctx, target); err != nil {
 		return err
 	}
 	next.record = Record{Kind: next.step.Kind, ReplicaIDs: listIDs(next.targets)}
-	err := kind.inject(next, ctx)
+	err := next.injectPeriodically(ctx, kind.inject)
 	if !next.record.End.IsZero() {
 		i.addRecord(next.record)
 	}

@@ -18,6 +18,7 @@ const maxRandomRoundTripMs = 300
 func (f *fault) holdPartition(ctx context.Context, isBlocked func(from, to *devnet.Replica) bool) error {
 	replicas := f.cluster.ListReplicas()
 	return f.holdConditions(ctx, replicas, func(from *devnet.Replica, conditions *faultnode.Conditions) {
+		conditions.LosesBlockedData = f.step.Kind == LossyPartition
 		for _, to := range replicas {
 			if isBlocked(from, to) {
 				conditions.BlockedPeers = append(conditions.BlockedPeers, to.ID)
@@ -28,8 +29,11 @@ func (f *fault) holdPartition(ctx context.Context, isBlocked func(from, to *devn
 
 func (f *fault) isTarget(replica *devnet.Replica) bool { return slices.Contains(f.targets, replica) }
 
-// partitionBothWays separates the targets from the others and, if they are a majority, also from each other.
+// partitionBothWays separates the groups, or else the targets from the others and, if they are a majority, also from each other.
 func (f *fault) partitionBothWays(ctx context.Context) error {
+	if len(f.groups) > 1 {
+		return f.holdPartition(ctx, f.areInDifferentGroups)
+	}
 	f.record.QuorumLost = f.isMajorityTargeted()
 	return f.holdPartition(ctx, func(from, to *devnet.Replica) bool {
 		return f.isTarget(from) != f.isTarget(to) || (f.record.QuorumLost && f.isTarget(from))
@@ -54,7 +58,7 @@ func (f *fault) partitionPartially(ctx context.Context) error {
 	})
 }
 
-// delayConnections delays every peer connection that has a target at either end.
+// delayConnections delays every peer connection between two groups, or else every one that has a target at either end.
 func (f *fault) delayConnections(ctx context.Context) error {
 	delay := convertMilliseconds(cmp.Or(f.step.RoundTripMs, 1+f.random.IntN(maxRandomRoundTripMs)))
 	f.record.Detail = fmt.Sprintf("round trip %s", delay)
@@ -62,9 +66,15 @@ func (f *fault) delayConnections(ctx context.Context) error {
 	return f.holdConditions(ctx, replicas, func(from *devnet.Replica, conditions *faultnode.Conditions) {
 		conditions.RoundTripDelays = make(map[uint64]time.Duration)
 		for _, to := range replicas {
-			if f.isTarget(from) || f.isTarget(to) {
+			if f.areInDifferentGroups(from, to) || len(f.groups) <= 1 && (f.isTarget(from) || f.isTarget(to)) {
 				conditions.RoundTripDelays[to.ID] = delay
 			}
 		}
 	}, func(_ *devnet.Replica, conditions *faultnode.Conditions) { conditions.RoundTripDelays = nil })
+}
+
+func (f *fault) shedRefutations(ctx context.Context) error {
+	return f.holdConditions(ctx, f.targets,
+		func(_ *devnet.Replica, conditions *faultnode.Conditions) { conditions.IsShedding = true },
+		func(_ *devnet.Replica, conditions *faultnode.Conditions) { conditions.IsShedding = false })
 }

@@ -40,10 +40,14 @@ const (
 type Conditions struct {
 	// BlockedPeers are the replicas to which this one's own connections silently carry nothing.
 	BlockedPeers []uint64 `json:"blocked_peers"`
+	// LosesBlockedData closes a connection once it is unblocked, in place of delivering what was sent meanwhile.
+	LosesBlockedData bool `json:"loses_blocked_data"`
 	// RoundTripDelays is the delay added to this replica's own connections to each peer.
 	RoundTripDelays map[uint64]time.Duration `json:"round_trip_delays"`
 	Disk            DiskFault                `json:"disk"`
 	WallClockOffset time.Duration            `json:"wall_clock_offset"`
+	// IsShedding fails the connections of Environment.DialContext.
+	IsShedding bool `json:"is_shedding"`
 	// PowerLossSeed, unless it is 0, makes the process drop unsynced writes, chosen by the seed, and exit.
 	PowerLossSeed uint64 `json:"power_loss_seed"`
 }

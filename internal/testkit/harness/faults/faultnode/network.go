@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -37,6 +38,17 @@ func (e *Environment) Dial(ctx context.Context, peerID uint64, address string) (
 	return local, nil
 }
 
+// Listen implements node.Network.
+func (e *Environment) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+// DialContext implements node.Network, through which a replica probes its own API.
+func (e *Environment) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if e.conditions.Load().IsShedding {
+		return nil, syscall.ECONNREFUSED
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
 // relayPackets copies one direction of a connection until sender is closed, and then closes receiver.
 func (e *Environment) relayPackets(peerID uint64, sender, receiver net.Conn) {
 	defer receiver.Close()
@@ -44,7 +56,11 @@ func (e *Environment) relayPackets(peerID uint64, sender, receiver net.Conn) {
 	go readPackets(sender, inFlight)
 	for next := range inFlight {
 		time.Sleep(time.Until(next.sendTime.Add(e.conditions.Load().RoundTripDelays[peerID] / 2)))
+		conditions := e.conditions.Load()
 		_ = e.waitUntilUnblocked(context.Background(), peerID)
+		if conditions.LosesBlockedData && slices.Contains(conditions.BlockedPeers, peerID) {
+			receiver.Close()
+		}
 		if len(next.content) > 0 {
 			_, _ = receiver.Write(next.content) // The other direction sees the same failure, and closes sender.
 		}
