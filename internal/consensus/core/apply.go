@@ -28,6 +28,10 @@ type state struct {
 	isHealthy bool
 	// isLagging reports that the replica is too far behind the leader to take client requests.
 	isLagging bool
+	// commitDelay follows the commit index toward announcedIndex, which is that of the leader's last heartbeat. That of an append is as
+	// old as the append. At a low write rate, a follower on a slow link can be minutes behind although it lacks few bytes.
+	commitDelay    indexDelay
+	announcedIndex uint64
 
 	isBusy                bool // WorkerState has a job
 	jobStartedAt, retryAt time.Duration
@@ -183,6 +187,7 @@ func (s *state) finishApply(work *batch) {
 	for _, entry := range work.entries {
 		if tick := entry.payload.GetTick(); tick != nil {
 			s.core.reportHealth(entry.id.Term, tick)
+			s.core.creditMonitor.handleAppliedTick(tick)
 		}
 	}
 	s.core.releaseBackpressure(s.core.log.GetSizeBetween(previous.Index, s.applied.Index))

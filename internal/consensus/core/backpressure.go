@@ -102,9 +102,9 @@ func (s *state) observeLag() {
 		s.core.quorum.echoedSentAt = now
 	}
 	meanEntryBytes := max(s.core.log.GetSizeAfter(0)/max(lastIndex-s.core.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
-	missingCount := max(s.core.election.leaderCommitIndex, s.core.commitDelay.announcedIndex, lastIndex) - lastIndex
-	s.core.commitDelay.observeCommitIndex(s.core.log.CommitIndex, now, 2*s.core.getProgressTimeout())
-	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit || s.core.commitDelay.isExcessive ||
+	missingCount := max(s.core.election.leaderCommitIndex, s.announcedIndex, lastIndex) - lastIndex
+	s.commitDelay.observeProgress(s.core.log.CommitIndex, s.announcedIndex, now, 2*s.core.getProgressTimeout())
+	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit || s.commitDelay.isExcessive ||
 		now-s.core.quorum.echoedSentAt > maxEchoAge
 }
 

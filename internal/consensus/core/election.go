@@ -34,7 +34,7 @@ type election struct {
 	// failedTermCount is the number of terms since the replica last knew a leader.
 	failedTermCount int
 	// isYielding makes a pre-candidate ignore its grants in favor of a better candidate. hasYielded allows that only
-	// once for each lost leader, because the better candidate may be unable to receive.
+	// once for each lost leader and each term, because the better candidate may be unable to receive.
 	isYielding, hasYielded bool
 	// isBehindLeader reports that the leader's last append ended below its commit index.
 	isBehindLeader bool
@@ -120,7 +120,7 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 		if message.GetType() == raftpb.MsgApp {
 			c.election.isBehindLeader = message.GetIndex()+uint64(len(message.GetEntries())) < message.GetCommit()
 		} else {
-			c.commitDelay.announcedIndex = envelope.GetCommitIndex()
+			c.state.announcedIndex = envelope.GetCommitIndex()
 		}
 	}
 }
@@ -131,12 +131,16 @@ func (c *Core) raiseTerm(term uint64) {
 	if term <= c.election.term {
 		return
 	}
-	keepsLeading := c.leadership != nil && !c.isHandingOver() && !c.hasOfferedHandover()
-	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
-	c.observeRole()
-	if keepsLeading {
+	keepsLeading := c.leadership != nil && !c.isHandingOver()
+	if c.enterTerm(term); keepsLeading {
 		c.startCampaign()
 	}
+}
+
+// enterTerm makes the running RawNode a follower without a leader in term, which must exceed its own.
+func (c *Core) enterTerm(term uint64) {
+	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.observeRole()
 }
 
 // preparePreVote raises the term to that of the pre-candidate. Together with isPreVoteResponseUsable this ensures
@@ -174,12 +178,9 @@ func (c *Core) observeRole() {
 	}
 	now := c.environment.Now()
 	if isNewTerm {
-		c.election.termStartedAt = now
+		c.election.termStartedAt, c.election.hasYielded, c.pingRound = now, false, pingRound{}
 	}
-	if c.hasOfferedHandover() {
-		c.election.failedTermCount = maxCampaignBackoff / 2 // Its log is the longest, so an early campaign would win.
-	}
-	c.leadership, c.pingRound, c.state.isHealthy = nil, pingRound{}, false
+	c.leadership, c.state.isHealthy = nil, false
 	c.election.isBehindLeader = false
 	c.reads.rounds.scheduleResend()
 	if status.Lead == raft.None {
@@ -190,6 +191,7 @@ func (c *Core) observeRole() {
 		return
 	}
 	c.election.failedTermCount, c.election.hasYielded = 0, false
+	c.creditMonitor.handleLeader(status.Lead, status.GetTerm())
 	c.config.Logger.Info("found the leader", "leader", status.Lead, "term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
 		c.leadership = &leadership{

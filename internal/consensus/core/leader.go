@@ -27,7 +27,6 @@ type leadership struct {
 	lastAppendAt, pacedUntil time.Duration
 	appliedBytes             decayingSum
 	meter                    clock.Meter
-	latency                  latencyMonitor
 	heartbeatAt              time.Duration
 	lastTickAt               time.Duration
 	unappliedTicks           []uint64 // indexes, ascending
@@ -139,9 +138,7 @@ func (l *leadership) appendProposals() {
 	}
 	if l.isTickDue {
 		entries = append(entries, l.createTickEntry())
-		tickIndex := l.core.log.GetLast().Index + uint64(len(entries))
-		l.unappliedTicks = append(l.unappliedTicks, tickIndex)
-		l.monitorLatency(tickIndex)
+		l.unappliedTicks = append(l.unappliedTicks, l.core.log.GetLast().Index+uint64(len(entries)))
 	}
 	entries = append(entries, l.takeNormalCommands(len(entries) > 0)...)
 	if len(entries) > 0 {

@@ -81,6 +81,7 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 		if isCurrent && c.stopIfDiverged(raftlog.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}) || c.state.isApplyBacklogFull() {
 			return
 		}
+		c.creditMonitor.receivedBytes.addValue(c.environment.Now(), float64(len(envelope.GetRaft())))
 	case raftpb.MsgAppResp:
 		if !c.verifyAcknowledgement(message) {
 			return

@@ -31,7 +31,7 @@ func (s *senders) admitMessage(from uint64, message *pb.Message) bool {
 		return true
 	}
 	switch body := message.GetBody().(type) {
-	case *pb.Message_Forward, *pb.Message_HandoverRequest:
+	case *pb.Message_Forward, *pb.Message_HandoverRequest, *pb.Message_Deposition:
 		return false
 	case *pb.Message_Fetch:
 		return !slices.Contains(s.core.describeLog().GetRemovedIds(), from)

@@ -154,7 +154,7 @@ type Message struct {
 	//	*Message_TermReply
 	//	*Message_Ping
 	//	*Message_PingReply
-	//	*Message_HandoverOffer
+	//	*Message_Deposition
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// The size of the sender's committed entries that it has not applied. It accompanies raft, or no body at all.
 	ApplyBacklogBytes uint64 `protobuf:"varint,13,opt,name=apply_backlog_bytes,json=applyBacklogBytes,proto3" json:"apply_backlog_bytes,omitempty"`
@@ -352,10 +352,10 @@ func (x *Message) GetPingReply() *PingReply {
 	return nil
 }
 
-func (x *Message) GetHandoverOffer() *HandoverOffer {
+func (x *Message) GetDeposition() *Deposition {
 	if x != nil {
-		if x, ok := x.Body.(*Message_HandoverOffer); ok {
-			return x.HandoverOffer
+		if x, ok := x.Body.(*Message_Deposition); ok {
+			return x.Deposition
 		}
 	}
 	return nil
@@ -465,8 +465,8 @@ type Message_PingReply struct {
 	PingReply *PingReply `protobuf:"bytes,18,opt,name=ping_reply,json=pingReply,proto3,oneof"`
 }
 
-type Message_HandoverOffer struct {
-	HandoverOffer *HandoverOffer `protobuf:"bytes,19,opt,name=handover_offer,json=handoverOffer,proto3,oneof"`
+type Message_Deposition struct {
+	Deposition *Deposition `protobuf:"bytes,23,opt,name=deposition,proto3,oneof"`
 }
 
 func (*Message_Raft) isMessage_Body() {}
@@ -501,7 +501,7 @@ func (*Message_Ping) isMessage_Body() {}
 
 func (*Message_PingReply) isMessage_Body() {}
 
-func (*Message_HandoverOffer) isMessage_Body() {}
+func (*Message_Deposition) isMessage_Body() {}
 
 // Forward carries proposals to the leader, which appends them in the given term or never.
 type Forward struct {
@@ -1436,31 +1436,30 @@ func (x *HandoverRequest) GetReplicaId() uint64 {
 	return 0
 }
 
-// HandoverOffer lets a voter replace a slow leader if it can send payload_bytes, divided among the other followers,
-// and get the replies of a majority within timeout_ms.
-type HandoverOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	PayloadBytes  uint64                 `protobuf:"varint,2,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	TimeoutMs     uint64                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+// Deposition ends a term whose leader does not advance the challenge clock.
+type Deposition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The voters that campaign first.
+	CandidateIds  []uint64 `protobuf:"varint,2,rep,packed,name=candidate_ids,json=candidateIds,proto3" json:"candidate_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HandoverOffer) Reset() {
-	*x = HandoverOffer{}
+func (x *Deposition) Reset() {
+	*x = Deposition{}
 	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HandoverOffer) String() string {
+func (x *Deposition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HandoverOffer) ProtoMessage() {}
+func (*Deposition) ProtoMessage() {}
 
-func (x *HandoverOffer) ProtoReflect() protoreflect.Message {
+func (x *Deposition) ProtoReflect() protoreflect.Message {
 	mi := &file_bcr_internal_replication_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1472,37 +1471,32 @@ func (x *HandoverOffer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HandoverOffer.ProtoReflect.Descriptor instead.
-func (*HandoverOffer) Descriptor() ([]byte, []int) {
+// Deprecated: Use Deposition.ProtoReflect.Descriptor instead.
+func (*Deposition) Descriptor() ([]byte, []int) {
 	return file_bcr_internal_replication_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *HandoverOffer) GetTerm() uint64 {
+func (x *Deposition) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *HandoverOffer) GetPayloadBytes() uint64 {
+func (x *Deposition) GetCandidateIds() []uint64 {
 	if x != nil {
-		return x.PayloadBytes
+		return x.CandidateIds
 	}
-	return 0
-}
-
-func (x *HandoverOffer) GetTimeoutMs() uint64 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
+	return nil
 }
 
 // Ping measures a round trip on the connection that carries the log. The receiver replies without using its disk.
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoundId       uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
-	Padding       []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoundId uint64                 `protobuf:"fixed64,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	Padding []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The receiver replies only if it is healthy, and sees the leader credit no time to the challenge clock.
+	IsTrial       bool `protobuf:"varint,3,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1543,13 @@ func (x *Ping) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Ping) GetIsTrial() bool {
+	if x != nil {
+		return x.IsTrial
+	}
+	return false
 }
 
 type PingReply struct {
@@ -1778,7 +1779,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\x90\v\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\x8c\v\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1802,15 +1803,17 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"term_reply\x18\x10 \x01(\v2&.bcr.internal.replication.v1.TermReplyH\x00R\ttermReply\x127\n" +
 	"\x04ping\x18\x11 \x01(\v2!.bcr.internal.replication.v1.PingH\x00R\x04ping\x12G\n" +
 	"\n" +
-	"ping_reply\x18\x12 \x01(\v2&.bcr.internal.replication.v1.PingReplyH\x00R\tpingReply\x12S\n" +
-	"\x0ehandover_offer\x18\x13 \x01(\v2*.bcr.internal.replication.v1.HandoverOfferH\x00R\rhandoverOffer\x12.\n" +
+	"ping_reply\x18\x12 \x01(\v2&.bcr.internal.replication.v1.PingReplyH\x00R\tpingReply\x12I\n" +
+	"\n" +
+	"deposition\x18\x17 \x01(\v2'.bcr.internal.replication.v1.DepositionH\x00R\n" +
+	"deposition\x12.\n" +
 	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12$\n" +
 	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMs\x12!\n" +
 	"\fcommit_index\x18\x14 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\n" +
 	"sent_at_ms\x18\x15 \x01(\x04R\bsentAtMs\x12)\n" +
 	"\x11echoed_sent_at_ms\x18\x16 \x01(\x04R\x0eechoedSentAtMsB\x06\n" +
-	"\x04body\"\x92\x01\n" +
+	"\x04bodyJ\x04\b\x13\x10\x14\"\x92\x01\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\x05queue\x18\x02 \x01(\x0e2\".bcr.internal.replication.v1.QueueR\x05queue\x12\x1d\n" +
@@ -1888,15 +1891,15 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"afterIndex\"0\n" +
 	"\x0fHandoverRequest\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\"g\n" +
-	"\rHandoverOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
-	"\rpayload_bytes\x18\x02 \x01(\x04R\fpayloadBytes\x12\x1d\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\"E\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\";\n" +
+	"Deposition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
+	"\rcandidate_ids\x18\x02 \x03(\x04R\fcandidateIds\"V\n" +
 	"\x04Ping\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x18\n" +
-	"\apadding\x18\x02 \x01(\fR\apadding\"&\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\x12\x19\n" +
+	"\bis_trial\x18\x03 \x01(\bR\aisTrial\"&\n" +
 	"\tPingReply\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\"U\n" +
 	"\rSnapshotOffer\x12#\n" +
@@ -1956,7 +1959,7 @@ var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(*FetchReply)(nil),         // 14: bcr.internal.replication.v1.FetchReply
 	(*RetainLog)(nil),          // 15: bcr.internal.replication.v1.RetainLog
 	(*HandoverRequest)(nil),    // 16: bcr.internal.replication.v1.HandoverRequest
-	(*HandoverOffer)(nil),      // 17: bcr.internal.replication.v1.HandoverOffer
+	(*Deposition)(nil),         // 17: bcr.internal.replication.v1.Deposition
 	(*Ping)(nil),               // 18: bcr.internal.replication.v1.Ping
 	(*PingReply)(nil),          // 19: bcr.internal.replication.v1.PingReply
 	(*SnapshotOffer)(nil),      // 20: bcr.internal.replication.v1.SnapshotOffer
@@ -1983,7 +1986,7 @@ var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	8,  // 12: bcr.internal.replication.v1.Message.term_reply:type_name -> bcr.internal.replication.v1.TermReply
 	18, // 13: bcr.internal.replication.v1.Message.ping:type_name -> bcr.internal.replication.v1.Ping
 	19, // 14: bcr.internal.replication.v1.Message.ping_reply:type_name -> bcr.internal.replication.v1.PingReply
-	17, // 15: bcr.internal.replication.v1.Message.handover_offer:type_name -> bcr.internal.replication.v1.HandoverOffer
+	17, // 15: bcr.internal.replication.v1.Message.deposition:type_name -> bcr.internal.replication.v1.Deposition
 	0,  // 16: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
 	10, // 17: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
 	23, // 18: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
@@ -2026,7 +2029,7 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 		(*Message_TermReply)(nil),
 		(*Message_Ping)(nil),
 		(*Message_PingReply)(nil),
-		(*Message_HandoverOffer)(nil),
+		(*Message_Deposition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

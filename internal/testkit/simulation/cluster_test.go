@@ -44,6 +44,7 @@ type cluster struct {
 	limits            core.Limits
 	diskLatency       time.Duration
 	logWriteDelay     time.Duration
+	stateSyncDelay    time.Duration
 	applyDelay        time.Duration // added to each Apply
 	entryApplyDelay   time.Duration // added for each applied entry
 	readerCount       int           // of each read; with 0, every read goes through the leader

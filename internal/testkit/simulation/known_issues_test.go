@@ -67,7 +67,7 @@ func TestKnownIssueSlowFsyncStopsChallengeClock(t *testing.T) {
 // Expected to fail: the cluster should recover while each entry has an intact copy. The test passes while three damaged logs do
 // not refill each other.
 func TestKnownIssueDamagedLogsDoNotRefillEachOther(t *testing.T) {
-	c, holders, _, _ := writeThroughThreeOfFive(t, 80)
+	c, holders, _, _ := writeThroughThreeOfFive(t, 80, func(c *cluster) { c.stateSyncDelay = time.Hour }) // A synced state would cover a damaged record.
 	for position, damaged := range holders {
 		names, err := damaged.disk.log.List("/log")
 		require.NoError(t, err)
@@ -79,30 +79,4 @@ func TestKnownIssueDamagedLogsDoNotRefillEachOther(t *testing.T) {
 	for _, damaged := range holders {
 		require.ErrorContains(t, damaged.getStatus().Refusal, "its own log is empty or damaged")
 	}
-}
-
-// Expected to fail: the challenge clock should run while three healthy replicas reach each other. The test passes while a leader
-// stays whose only majority includes a follower that accepts no refutations.
-// See journal/bug-unhealthy-follower-behind-partial-partition-stops-clock.md.
-func TestKnownIssuePartialPartitionWithUnhealthyFollowerStopsChallengeClock(t *testing.T) {
-	c := startCluster(t, 5)
-	leader, followers := c.getRoles()
-	unhealthy := followers[0]
-	unhealthy.sheddingUntil = time.Hour
-	require.Greater(t, c.measureClockRate(), 0.95, "the unhealthy follower alone")
-
-	unhealthy.sheddingUntil = 0
-	for _, unreachable := range followers[2:] {
-		c.blocked[direction{from: leader.id, to: unreachable.id}] = true
-		c.blocked[direction{from: unreachable.id, to: leader.id}] = true
-	}
-	require.Greater(t, c.measureClockRate(), 0.95, "the partial partition alone")
-
-	unhealthy.sheddingUntil = time.Hour
-	require.Zero(t, c.measureClockRate(), "the issue is fixed: remove its row from the README")
-	require.Equal(t, leader.id, c.findLeader().id)
-	c.requireWrite(leader)
-
-	c.partitionNetwork(leader)
-	require.Greater(t, c.measureClockRate(), 0.95, "the leader is isolated")
 }

@@ -146,7 +146,7 @@ func TestLogsThatLostARecordNearTheirEndAreRefilledWithUncommittedEntries(t *tes
 }
 
 // writeThroughThreeOfFive commits entryCount entries that only holders have, and cuts the power of every host. oldDisk is an earlier one of holders[0].
-func writeThroughThreeOfFive(t *testing.T, entryCount int) (c *cluster, holders []*host, oldDisk disk, index uint64) {
+func writeThroughThreeOfFive(t *testing.T, entryCount int, edits ...func(*cluster)) (c *cluster, holders []*host, oldDisk disk, index uint64) {
 	c = startCluster(t, 5)
 	c.runFor(3 * time.Second)
 	for range 10 {
@@ -156,6 +156,9 @@ func writeThroughThreeOfFive(t *testing.T, entryCount int) (c *cluster, holders 
 	leader, followers := c.getRoles()
 	holders, oldDisk = []*host{followers[0], followers[1], leader}, followers[0].disk.copySynced()
 	c.partitionNetwork(holders...)
+	for _, edit := range edits {
+		edit(c)
+	}
 	for range entryCount {
 		index = c.requireWrite(leader)
 	}

@@ -97,6 +97,9 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	if worker == core.WorkerLog {
 		delay = max(delay, p.host.logStalledUntil-c.now) + c.logWriteDelay
 	}
+	if worker == core.WorkerSync {
+		delay += c.stateSyncDelay
+	}
 	if worker == core.WorkerState {
 		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
 	}

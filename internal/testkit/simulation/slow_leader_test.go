@@ -30,7 +30,7 @@ func runOnEachClusterSize(t *testing.T, name string, run func(t *testing.T, c *c
 }
 
 func TestDelayedLeaderHandsOver(t *testing.T) {
-	for name, getLatency := range map[string]func(direction) time.Duration{"LAN": getLANLatency, "WAN": getWANLatency} {
+	for name, getLatency := range latencies {
 		for _, delay := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond} {
 			runOnEachClusterSize(t, fmt.Sprint(name, " ", delay), func(t *testing.T, c *cluster) {
 				c.getLatency = getLatency
@@ -75,12 +75,14 @@ func TestLeadershipIsStableWhileAllReplicasAreDelayed(t *testing.T) {
 	}
 }
 
+var scaledLimits = core.Limits{
+	PendingBytes: 16 << 20 / loadScale, UnappliedBytes: 4 << 20 / loadScale, ApplyBacklogBytes: 512 << 10 / loadScale,
+	BatchBytes: 1 << 20 / loadScale, SyncIntervalBytes: 32 << 20 / loadScale, RetainedBytes: 96 << 20 / loadScale,
+	MaxRetainedBytes: 1 << 30 / loadScale, SegmentBytes: 16 << 20 / loadScale,
+}
+
 func (c *cluster) startScaledLoad() {
-	c.limits = core.Limits{
-		PendingBytes: 16 << 20 / loadScale, UnappliedBytes: 4 << 20 / loadScale, ApplyBacklogBytes: 512 << 10 / loadScale,
-		BatchBytes: 1 << 20 / loadScale, SyncIntervalBytes: 32 << 20 / loadScale, RetainedBytes: 96 << 20 / loadScale,
-		MaxRetainedBytes: 1 << 30 / loadScale, SegmentBytes: 16 << 20 / loadScale,
-	}
+	c.limits = scaledLimits
 	c.startHosts()
 	c.repeatEvent(func() time.Duration { return writeInterval }, func() bool {
 		return c.proposeTransfer(drawElement(&c.scheduler, c.hosts...)) != nil
