@@ -26,11 +26,19 @@ func (c *Core) startHandover(id uint64) {
 	}
 	var successor, successorIndex uint64
 	for _, voter := range c.state.membership.GetVoters() {
-		if matchIndex, isCurrent := c.leadership.getFollowerProgress(voter); isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
+		matchIndex, isCurrent := c.leadership.getFollowerProgress(voter)
+		if c.startup.isExcluded(voter, c.election.term+1) {
+			matchIndex = 1 // It is the last choice.
+		}
+		if isCurrent && (id == AnyVoter || id == voter) && matchIndex > successorIndex {
 			successor, successorIndex = voter, matchIndex
 		}
 	}
-	if successor != raft.None {
+	switch {
+	case successor == raft.None:
+	case c.startup.isExcluded(successor, c.election.term+1):
+		c.raiseTerm(c.election.term + 1) // The next request finds a leader in a term that the exclusion does not cover.
+	default:
 		c.config.Logger.Info("handing over leadership", "successor", successor)
 		c.node.TransferLeader(successor)
 	}

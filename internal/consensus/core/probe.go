@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,7 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	if probe.GetFenceTerm() != 0 {
 		c.startup.fencedAt[from] = now
 	}
+	c.startup.excludeCandidates(probe.GetVoteExclusions())
 	if c.node == nil {
 		c.log.RaiseTerm(probe.GetFenceTerm(), c.config.ID)
 	} else {
@@ -28,12 +30,22 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	}
 	reply := c.describeLog()
 	fencedAt, hasFenced := c.startup.fencedAt[from]
-	reply.Probe = probe
+	reply.Probe, reply.VoteExclusions = probe, maps.Clone(c.startup.voteExclusions)
 	// A fence interrupts no write in a cluster that makes no progress, which may need the prober for its quorum.
 	reply.FenceDeferred = hasFenced && now-fencedAt < recovery.MinFenceInterval && c.getRefusal() == nil
 	c.disk.runAfterSync(func() {
 		c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_ProbeReply{ProbeReply: reply}})
 	})
+}
+
+func (s *startup) excludeCandidates(exclusions map[uint64]uint64) {
+	for id, term := range exclusions {
+		s.voteExclusions[id] = max(s.voteExclusions[id], term)
+	}
+}
+
+func (s *startup) isExcluded(candidateID, term uint64) bool {
+	return term <= s.voteExclusions[candidateID]
 }
 
 func (c *Core) handleFetch(from uint64, fetch *pb.Fetch) {
@@ -147,6 +159,10 @@ func (h recoveryHost) AdoptInitialMembership(epoch uint64, initial *pb.Membershi
 }
 
 func (h recoveryHost) AdoptGenesisMembership() bool { return h.core.state.adoptGenesisMembership() }
+
+func (h recoveryHost) ExcludeCandidates(exclusions map[uint64]uint64) {
+	h.core.startup.excludeCandidates(exclusions)
+}
 
 func (h recoveryHost) SendProbe(to uint64, probe *pb.Probe) {
 	h.Send(to, lanes.Raft, &pb.Message{Body: &pb.Message_Probe{Probe: probe}})

@@ -91,6 +91,10 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 			c.handleLostEntries()
 			return
 		}
+	case raftpb.MsgVote:
+		if c.startup.isExcluded(from, message.GetTerm()) { // Its pre-vote still passes, so that it can reach a later term.
+			return
+		}
 	case raftpb.MsgPreVote:
 		c.preparePreVote(message)
 	case raftpb.MsgPreVoteResp:

@@ -38,7 +38,7 @@ func (s *senders) admitMessage(from uint64, message *pb.Message) bool {
 	case *pb.Message_FetchReply, *pb.Message_ProbeReply: // The receiver of a reply checks its sender.
 		return true
 	case *pb.Message_Probe:
-		if body.Probe.GetFenceTerm() == 0 {
+		if body.Probe.GetFenceTerm() == 0 && len(body.Probe.GetVoteExclusions()) == 0 {
 			return true
 		}
 	}

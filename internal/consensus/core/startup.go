@@ -33,6 +33,8 @@ type startup struct {
 	logAt            time.Duration // of the next progress message
 	// fencedAt holds the time of each other replica's last fence.
 	fencedAt map[uint64]time.Duration
+	// voteExclusions holds the last term in which each replica must get no vote. Recovery restores it after a restart.
+	voteExclusions map[uint64]uint64
 }
 
 // Vouch takes the operator's word on subject. Without one, the disk holds everything that the replica ever wrote, and recovery

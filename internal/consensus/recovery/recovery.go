@@ -10,10 +10,13 @@
 //  4. If its log is below the floor, copy the log of the voter that holds it.
 //  5. Take term F with a vote for itself, which covers every vote that it has forgotten.
 //
-// The fence costs an election, so it is skipped if every other voter has an intact log, and one of them leads the
-// highest of their terms, T. A candidate stores its term before it asks for a vote, so no forgotten vote is for a
-// higher term. Every forgotten acknowledgement that can count is of an entry in that leader's log. Its last entry is
-// thus the floor, and T replaces F.
+// The fence costs an election, so it is skipped if a witness leads the highest of their terms, T. Every forgotten
+// acknowledgement that can count is of an entry in that leader's log. Its last entry is thus the floor, and T replaces F.
+// A forgotten vote in term T+1 must not count either, because it would elect a candidate without the entries that the replica
+// goes on to acknowledge in T. A candidate stores its term before it asks for a vote, so it is no voter that has replied with an
+// intact log. If there are other voters, an exclusion replaces step 3: the leader and as many voters as a fence needs promise,
+// while still in T, to give those no vote in T+1. The promise is not stored. A voter that restarts either fences, which ends T, or
+// adopts the promises of the leader, whose process has run throughout T.
 //
 // A log whose last record was unreadable may have lost an acknowledged entry, so it counts in steps 1 and 3 only if every
 // voter has replied. The floor then covers each entry of which a copy is left.
@@ -31,11 +34,12 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
@@ -43,7 +47,7 @@ import (
 
 const (
 	probeInterval = 50 * time.Millisecond
-	// unanimityTimeout is how long a running cluster's remaining voters have to reply before the replica fences.
+	// unanimityTimeout is how long a running cluster's remaining voters have to reply before the replica excludes them.
 	unanimityTimeout = 300 * time.Millisecond
 )
 
@@ -58,6 +62,8 @@ type Host interface {
 	// SendProbe and SendFetch may lose the message.
 	SendProbe(to uint64, probe *pb.Probe)
 	SendFetch(to uint64, fetch *pb.Fetch)
+	// ExcludeCandidates makes this replica keep the promises of a Probe.VoteExclusions.
+	ExcludeCandidates(exclusions map[uint64]uint64)
 	// SetPeers replaces the addresses of the replicas to connect to.
 	SetPeers(addresses map[uint64]string)
 	// ListPeers returns the ids of SetPeers and of every other replica that is connected to this one.
@@ -139,12 +145,13 @@ type attempt struct {
 	description string
 	nonce       uint64
 	nextProbeAt time.Duration
-	// probed is frozen when fenceTerm is computed from it.
+	// probed is frozen when fenceTerm or exclusions is computed from it.
 	probed, fenced replies
 	fenceTerm      uint64
+	exclusions     map[uint64]uint64
 	// leaderTerm replaces fenceTerm if the fence is skipped.
 	leaderTerm uint64
-	// unanimityDeadline is 0 until enough voters have replied for a fence.
+	// unanimityDeadline is 0 until enough voters have replied for a fence. During an exclusion it is the deadline of the leader's reply.
 	unanimityDeadline time.Duration
 	floor             raftlog.EntryID
 	copy              copyState
@@ -224,8 +231,7 @@ func (p *Procedure) HandleTimer() {
 // HandleProbeReply processes the reply of replica from.
 func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
 	p.latest[from] = reply
-	isCurrent := reply.GetProbe().GetNonce() == p.nonce && reply.GetProbe().GetFenceTerm() == p.fenceTerm && p.phase < phaseDone
-	if !isCurrent {
+	if !proto.Equal(reply.GetProbe(), p.createProbe()) || p.phase >= phaseDone {
 		return
 	}
 	isRemoved := p.createRemovalFilter()
@@ -234,7 +240,7 @@ func (p *Procedure) HandleProbeReply(from uint64, reply *pb.ProbeReply) {
 	}
 	p.learnMembers(reply)
 	received := p.probed
-	if p.fenceTerm != 0 {
+	if p.fenceTerm != 0 || p.exclusions != nil {
 		received = p.fenced
 	}
 	received[from] = reply
@@ -283,8 +289,12 @@ func (p *Procedure) sendProbes() {
 		p.addPeer(peer)
 	}
 	for _, peer := range p.ListPeers() {
-		p.host.SendProbe(peer, &pb.Probe{Nonce: p.nonce, FenceTerm: p.fenceTerm})
+		p.host.SendProbe(peer, p.createProbe())
 	}
+}
+
+func (p *Procedure) createProbe() *pb.Probe {
+	return &pb.Probe{Nonce: p.nonce, FenceTerm: p.fenceTerm, VoteExclusions: p.exclusions}
 }
 
 func (p *Procedure) advancePhase() {
@@ -341,14 +351,8 @@ func (p *Procedure) startFence() {
 		return
 	}
 	if leaderID := witnesses.findLeader(p.probed.getMaxTerm()); leaderID != 0 {
-		if leader := witnesses[leaderID]; witnesses.selectCertain().includesOtherVoters(leader, p.id) {
-			p.leaderTerm, p.floor = leader.GetTerm(), getLast(leader)
-			p.startCopy(phaseCopyingFloor, leaderID)
-			return
-		}
-		if p.unanimityDeadline = cmp.Or(p.unanimityDeadline, p.host.Now()+unanimityTimeout); p.host.Now() < p.unanimityDeadline {
-			return
-		}
+		p.skipFence(leaderID)
+		return
 	}
 	if !p.checkCoverage(p.probed.excludeReplies((*pb.ProbeReply).GetFenceDeferred), newest) {
 		p.description = fmt.Sprintf("waiting until %v have passed since its previous start", MinFenceInterval)
@@ -366,6 +370,10 @@ func (p *Procedure) evaluateFence() {
 	}
 	if !p.checkCoverage(p.probed, newest) {
 		p.startAttempt() // The membership changed, so fenceTerm was computed from too few of its voters.
+		return
+	}
+	if p.exclusions != nil {
+		p.evaluateExclusion()
 		return
 	}
 	holder := witnesses.findFloorHolder()

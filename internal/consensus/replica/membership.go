@@ -218,12 +218,15 @@ func (r *Replica) HandOverLeadership(ctx context.Context, id uint64) error {
 	if voters := r.GetStatus().Membership.GetVoters(); !slices.Contains(voters, id) {
 		return apierror.New(apierror.FailedPrecondition, "replica %d is not among the voters %v", id, voters)
 	}
-	if r.GetStatus().LeaderID == id { // This replica may not have heard of a later leader.
-		if _, err := r.WaitLinearizable(ctx); err != nil {
-			return err
-		}
+	// The replica may be replaying terms that have ended. After the read it has reached the term in which the call began.
+	if _, err := r.WaitLinearizable(ctx); err != nil {
+		return err
 	}
-	return r.waitForHandover(ctx, id, handoverTimeout, func(status Status) bool { return status.LeaderID == id })
+	start, err := r.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return r.waitForHandover(ctx, id, handoverTimeout, func(status Status) bool { return status.LeaderID == id && status.Term >= start.Term })
 }
 
 // ResignLeadership hands leadership to another voter if this replica has it. It returns within a second.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,6 +56,30 @@ func TestHandoverDoesNotTrustAnUnconfirmedLeader(t *testing.T) {
 	cluster.replicas[2].stop()
 	cluster.replicas[3].stop()
 	require.Error(t, cluster.replicas[1].HandOverLeadership(t.Context(), 1))
+}
+
+func TestHandoverDoesNotTrustAReplayedTerm(t *testing.T) {
+	const observerID, targetID, lastID = 1, 2, 3
+	cluster := startCluster(t, 5, 5)
+	handOver := func(id uint64) {
+		cluster.requireSuccess(func() error { return cluster.replicas[id].HandOverLeadership(t.Context(), id) })
+	}
+	handOver(4)
+	fromTarget, fromLast := cluster.getLinkMutex(targetID, observerID), cluster.getLinkMutex(lastID, observerID)
+	fromLast.Lock()
+	defer fromLast.Unlock()
+	fromTarget.Lock()
+	release := sync.OnceFunc(fromTarget.Unlock)
+	defer release()
+	handOver(targetID)
+	handOver(lastID)
+	endedTerm := cluster.replicas[lastID].GetStatus().Term - 1
+
+	time.AfterFunc(50*time.Millisecond, release) // The observer learns of the target's term during the call.
+	observer := cluster.replicas[observerID]
+	if observer.HandOverLeadership(t.Context(), targetID) == nil {
+		require.Greater(t, observer.GetStatus().Term, endedTerm)
+	}
 }
 
 func TestReplicaWithoutQuorumRefuses(t *testing.T) {

@@ -896,9 +896,11 @@ type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// If not 0, the receiver durably raises its term to this value before it replies.
-	FenceTerm     uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	// The receiver will not vote for the replica with each key, in any term up to its value.
+	VoteExclusions map[uint64]uint64 `protobuf:"bytes,3,rep,name=vote_exclusions,json=voteExclusions,proto3" json:"vote_exclusions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -945,6 +947,13 @@ func (x *Probe) GetFenceTerm() uint64 {
 	return 0
 }
 
+func (x *Probe) GetVoteExclusions() map[uint64]uint64 {
+	if x != nil {
+		return x.VoteExclusions
+	}
+	return nil
+}
+
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Probe *Probe                 `protobuf:"bytes,1,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -980,9 +989,11 @@ type ProbeReply struct {
 	// The commit index that such a log had recorded before it lost the older record, or 0.
 	SuffixCommitIndex uint64 `protobuf:"varint,19,opt,name=suffix_commit_index,json=suffixCommitIndex,proto3" json:"suffix_commit_index,omitempty"`
 	// Such a log can also be made complete from one that ends in this term, at this index or later. Term 0 means that it cannot.
-	RefillTail    *EntryID `protobuf:"bytes,20,opt,name=refill_tail,json=refillTail,proto3" json:"refill_tail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RefillTail *EntryID `protobuf:"bytes,20,opt,name=refill_tail,json=refillTail,proto3" json:"refill_tail,omitempty"`
+	// Every Probe.vote_exclusions that the sender has received or adopted since it started.
+	VoteExclusions map[uint64]uint64 `protobuf:"bytes,21,rep,name=vote_exclusions,json=voteExclusions,proto3" json:"vote_exclusions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1151,6 +1162,13 @@ func (x *ProbeReply) GetSuffixCommitIndex() uint64 {
 func (x *ProbeReply) GetRefillTail() *EntryID {
 	if x != nil {
 		return x.RefillTail
+	}
+	return nil
+}
+
+func (x *ProbeReply) GetVoteExclusions() map[uint64]uint64 {
+	if x != nil {
+		return x.VoteExclusions
 	}
 	return nil
 }
@@ -1838,11 +1856,15 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\"G\n" +
 	"\fHealthReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
-	"\rtick_sequence\x18\x02 \x01(\x04R\ftickSequence\"<\n" +
+	"\rtick_sequence\x18\x02 \x01(\x04R\ftickSequence\"\xe0\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\"\x87\a\n" +
+	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12_\n" +
+	"\x0fvote_exclusions\x18\x03 \x03(\v26.bcr.internal.replication.v1.Probe.VoteExclusionsEntryR\x0evoteExclusions\x1aA\n" +
+	"\x13VoteExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\b\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1870,7 +1892,11 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"unverified\x12.\n" +
 	"\x13suffix_commit_index\x18\x13 \x01(\x04R\x11suffixCommitIndex\x12E\n" +
 	"\vrefill_tail\x18\x14 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\n" +
-	"refillTail\"\x1c\n" +
+	"refillTail\x12d\n" +
+	"\x0fvote_exclusions\x18\x15 \x03(\v2;.bcr.internal.replication.v1.ProbeReply.VoteExclusionsEntryR\x0evoteExclusions\x1aA\n" +
+	"\x13VoteExclusionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1c\n" +
 	"\bVoterSet\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xab\x01\n" +
 	"\x05Fetch\x12\x14\n" +
@@ -1940,7 +1966,7 @@ func file_bcr_internal_replication_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_internal_replication_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_bcr_internal_replication_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(Queue)(0),                 // 0: bcr.internal.replication.v1.Queue
 	(FetchStatus)(0),           // 1: bcr.internal.replication.v1.FetchStatus
@@ -1965,10 +1991,12 @@ var file_bcr_internal_replication_v1_message_proto_goTypes = []any{
 	(*SnapshotOffer)(nil),      // 20: bcr.internal.replication.v1.SnapshotOffer
 	(*SnapshotChunk)(nil),      // 21: bcr.internal.replication.v1.SnapshotChunk
 	(*LogChunk)(nil),           // 22: bcr.internal.replication.v1.LogChunk
-	(*EntryID)(nil),            // 23: bcr.internal.replication.v1.EntryID
-	(*Member)(nil),             // 24: bcr.internal.replication.v1.Member
-	(*MembershipSnapshot)(nil), // 25: bcr.internal.replication.v1.MembershipSnapshot
-	(*Entry)(nil),              // 26: bcr.internal.replication.v1.Entry
+	nil,                        // 23: bcr.internal.replication.v1.Probe.VoteExclusionsEntry
+	nil,                        // 24: bcr.internal.replication.v1.ProbeReply.VoteExclusionsEntry
+	(*EntryID)(nil),            // 25: bcr.internal.replication.v1.EntryID
+	(*Member)(nil),             // 26: bcr.internal.replication.v1.Member
+	(*MembershipSnapshot)(nil), // 27: bcr.internal.replication.v1.MembershipSnapshot
+	(*Entry)(nil),              // 28: bcr.internal.replication.v1.Entry
 }
 var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	3,  // 0: bcr.internal.replication.v1.Message.forward:type_name -> bcr.internal.replication.v1.Forward
@@ -1988,22 +2016,24 @@ var file_bcr_internal_replication_v1_message_proto_depIdxs = []int32{
 	19, // 14: bcr.internal.replication.v1.Message.ping_reply:type_name -> bcr.internal.replication.v1.PingReply
 	17, // 15: bcr.internal.replication.v1.Message.deposition:type_name -> bcr.internal.replication.v1.Deposition
 	0,  // 16: bcr.internal.replication.v1.Forward.queue:type_name -> bcr.internal.replication.v1.Queue
-	10, // 17: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
-	23, // 18: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
-	12, // 19: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
-	24, // 20: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
-	25, // 21: bcr.internal.replication.v1.ProbeReply.initial_membership:type_name -> bcr.internal.replication.v1.MembershipSnapshot
-	23, // 22: bcr.internal.replication.v1.ProbeReply.refill_tail:type_name -> bcr.internal.replication.v1.EntryID
-	23, // 23: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
-	1,  // 24: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
-	26, // 25: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
-	22, // 26: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
-	26, // 27: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 17: bcr.internal.replication.v1.Probe.vote_exclusions:type_name -> bcr.internal.replication.v1.Probe.VoteExclusionsEntry
+	10, // 18: bcr.internal.replication.v1.ProbeReply.probe:type_name -> bcr.internal.replication.v1.Probe
+	25, // 19: bcr.internal.replication.v1.ProbeReply.last:type_name -> bcr.internal.replication.v1.EntryID
+	12, // 20: bcr.internal.replication.v1.ProbeReply.voter_sets:type_name -> bcr.internal.replication.v1.VoterSet
+	26, // 21: bcr.internal.replication.v1.ProbeReply.members:type_name -> bcr.internal.replication.v1.Member
+	27, // 22: bcr.internal.replication.v1.ProbeReply.initial_membership:type_name -> bcr.internal.replication.v1.MembershipSnapshot
+	25, // 23: bcr.internal.replication.v1.ProbeReply.refill_tail:type_name -> bcr.internal.replication.v1.EntryID
+	24, // 24: bcr.internal.replication.v1.ProbeReply.vote_exclusions:type_name -> bcr.internal.replication.v1.ProbeReply.VoteExclusionsEntry
+	25, // 25: bcr.internal.replication.v1.Fetch.after:type_name -> bcr.internal.replication.v1.EntryID
+	1,  // 26: bcr.internal.replication.v1.FetchReply.status:type_name -> bcr.internal.replication.v1.FetchStatus
+	28, // 27: bcr.internal.replication.v1.FetchReply.entries:type_name -> bcr.internal.replication.v1.Entry
+	22, // 28: bcr.internal.replication.v1.SnapshotChunk.log:type_name -> bcr.internal.replication.v1.LogChunk
+	28, // 29: bcr.internal.replication.v1.LogChunk.entries:type_name -> bcr.internal.replication.v1.Entry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_message_proto_init() }
@@ -2037,7 +2067,7 @@ func file_bcr_internal_replication_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_message_proto_rawDesc), len(file_bcr_internal_replication_v1_message_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

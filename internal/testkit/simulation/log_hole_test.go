@@ -203,7 +203,7 @@ func TestDamagedLastRecordsAreNoWitnessesBeforeAnotherLogIsRefilled(t *testing.T
 	holders[1].damageLastRecord()
 	holders[2].damageOlderRecord()
 	c.intercept = func(sent envelope) bool { return sent.from == holders[2].id && sent.message.GetFetch() != nil }
-	c.startHosts()
+	c.startHostsExcept(nil)
 	c.runFor(5 * time.Second)
 	c.intercept = nil
 	c.waitUntilReady(c.hosts...)

@@ -46,6 +46,7 @@ func TestRandomFaults(t *testing.T) {
 			})
 			t.Run(fmt.Sprint("seed ", seed, " with term polls"), func(t *testing.T) { runRandomFaults(t, seed, enableTermPolls) })
 			t.Run(fmt.Sprint("seed ", seed, " with slow leaders"), func(t *testing.T) { runRandomFaults(t, seed, scheduleSlowLeaders) })
+			t.Run(fmt.Sprint("seed ", seed, " with a silent host"), func(t *testing.T) { runRandomFaults(t, seed, scheduleSilentHost) })
 			t.Run(fmt.Sprint("seed ", seed, " without log retention"), func(t *testing.T) {
 				unretainedSnapshotCount.Add(int64(runRandomFaults(t, seed, disableLogRetention).snapshotCount))
 			})
@@ -67,6 +68,18 @@ func scheduleSlowLeaders(c *cluster) {
 			leader.sendDelay = 100*time.Millisecond + c.drawDuration(200*time.Millisecond)
 			c.scheduleEvent(c.drawDuration(2*time.Second), func() { leader.sendDelay = 0 })
 		}
+		return c.now < faultPhaseDuration
+	})
+}
+
+// scheduleSilentHost keeps one host at a time from answering, so that restarts exclude it. It often has just been asked to campaign.
+func scheduleSilentHost(c *cluster) {
+	c.repeatEvent(func() time.Duration { return time.Second + c.drawDuration(time.Second) }, func() bool {
+		silent, leader := drawElement(&c.scheduler, c.hosts...), c.findLeader()
+		if leader != nil && c.drawChance(0.5) {
+			c.requestHandover(leader, silent)
+		}
+		c.scheduleEvent(c.drawDuration(10*c.diskLatency), func() { silent.pausedUntil = max(silent.pausedUntil, c.now+c.drawDuration(2*time.Second)) })
 		return c.now < faultPhaseDuration
 	})
 }

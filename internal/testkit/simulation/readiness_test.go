@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
@@ -77,8 +76,7 @@ func TestDistantFollowerStaysReadyAcrossALeaderChange(t *testing.T) {
 	}
 	isRefusing := func() bool { return !distant.isReady() || !leader.isReady() || !successor.isReady() }
 	require.False(t, c.runUntil(10*time.Second, isRefusing))
-	request := &pb.Message{Body: &pb.Message_HandoverRequest{HandoverRequest: &pb.HandoverRequest{ReplicaId: successor.id}}}
-	c.deliverEnvelope(envelope{direction: direction{from: successor.id, to: leader.id}, message: request})
+	c.requestHandover(leader, successor)
 	require.False(t, c.runUntil(10*time.Second, isRefusing))
 	require.True(t, successor.isLeader())
 }
