@@ -81,6 +81,7 @@ func newCluster(t *testing.T, seed uint64, voterCount int) *cluster {
 		for _, stopped := range c.hosts {
 			stopped.stopProcess()
 		}
+		*c = cluster{} // The parent test keeps this function reachable, and may run thousands of seeds.
 	})
 	return c
 }
