@@ -77,6 +77,9 @@ func (m *Meter) CreateTick(now time.Duration) (sequence uint64, tick statemachin
 	return next.sequence, tick
 }
 
+// GetExtension returns the time that the steady latency adds to the deadline of a tick.
+func (m *Meter) GetExtension() time.Duration { return m.latency.getExtension() }
+
 // AddReport records that replicaID applied the tick with the given sequence number and accepts refutations.
 func (m *Meter) AddReport(now time.Duration, sequence, replicaID uint64, voters []uint64) {
 	m.expireIntervals(now)

@@ -12,8 +12,16 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
-// pacingGain is the append rate in windows for each period. It exceeds 1 so that the window can grow.
-const pacingGain = 1.5
+const (
+	// pacingGain is the append rate in windows for each period. It exceeds 1 so that the window can grow.
+	// For saturationRetention after Apply has limited the rate, the lower gain avoids the bursts that make ticks late.
+	pacingGain, saturatedPacingGain = 1.5, 1.2
+	saturationRetention             = 2 * time.Second
+	// batchesPerWindow lets batches that are appendInterval apart exceed the paced rate.
+	batchesPerWindow = 16
+	// maxLagDuration is how far a ready replica may be behind, as a duration of the log at its current rate.
+	maxLagDuration = 750 * time.Millisecond
+)
 
 // decayingSum adds up values whose weight decays exponentially. At a steady rate it is that rate times period.
 type decayingSum struct {
@@ -29,10 +37,22 @@ func (s *decayingSum) addValue(now time.Duration, value float64) {
 	s.sum, s.updatedAt = s.getSum(now)+value, now
 }
 
-// getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in one period of
-// leadership.appliedBytes. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
+// withPeriod returns the sum that the same rate would have over period.
+func (s *decayingSum) withPeriod(now, period time.Duration) decayingSum {
+	return decayingSum{period: period, updatedAt: now, sum: s.getSum(now) * float64(period) / float64(s.period)}
+}
+
+// getWindowBytes returns how much log may be unapplied: as much as the leader applies in getWindowDuration at its recent
+// rate. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
 func (l *leadership) getWindowBytes() uint64 {
-	return max(uint64(l.appliedBytes.getSum(l.core.environment.Now())), l.core.config.Limits.ApplyBacklogBytes)
+	limits := &l.core.config.Limits
+	windowBytes := l.appliedBytes.getSum(l.core.environment.Now()) * float64(l.getWindowDuration()) / float64(l.appliedBytes.period)
+	return min(max(uint64(windowBytes), limits.ApplyBacklogBytes), limits.UnappliedBytes)
+}
+
+// getWindowDuration grows on a slow path, such as one between zones, as far as the deadline of a tick has grown.
+func (l *leadership) getWindowDuration() time.Duration {
+	return l.appliedBytes.period + min(l.meter.GetExtension(), l.appliedBytes.period/2)
 }
 
 // getNextAppendTime returns when the next batch of normal commands is due. While commits are slow, the window is
@@ -43,45 +63,68 @@ func (l *leadership) getNextAppendTime() time.Duration {
 	if l.queues[pb.Queue_QUEUE_NORMAL].bytes < l.getMaxAppendBytes() { // A full batch cannot grow.
 		earliest = l.lastAppendAt + l.core.pacer.scaleInterval(appendInterval)
 	}
-	if l.core.log.GetSizeAfter(l.core.log.CommitIndex) < l.core.config.Limits.ApplyBacklogBytes {
-		return earliest
+	if l.core.log.GetSizeAfter(l.core.log.CommitIndex) >= l.core.config.Limits.ApplyBacklogBytes {
+		earliest = max(earliest, l.pacedUntil)
 	}
-	return max(earliest, l.pacedUntil)
+	return max(earliest, l.slack.throttledUntil)
 }
 
-func (l *leadership) getMaxAppendBytes() uint64 { return l.core.config.Limits.ApplyBacklogBytes / 2 }
+func (l *leadership) getMaxAppendBytes() uint64 {
+	return max(l.core.config.Limits.ApplyBacklogBytes/2, l.getWindowBytes()/batchesPerWindow)
+}
 
 func (l *leadership) recordAppend(batchBytes uint64) {
 	now := l.core.environment.Now()
 	startAt := min(max(l.pacedUntil, now-appendInterval), now) // A slightly late timer must not lower the rate.
 	windowShare := min(float64(batchBytes)/float64(l.getWindowBytes()), 1)
+	gain := pacingGain
+	if now < l.saturatedUntil {
+		gain = saturatedPacingGain
+	}
 	l.lastAppendAt = now
-	l.pacedUntil = startAt + time.Duration(float64(l.appliedBytes.period)*windowShare/pacingGain)
+	l.pacedUntil = startAt + time.Duration(float64(l.getWindowDuration())*windowShare/gain)
+	l.slack.recordAppend(now, batchBytes)
 }
 
 // getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
-func (l *leadership) getMaxBacklogBytes() uint64 { return 2 * l.core.config.Limits.ApplyBacklogBytes }
+func (l *leadership) getMaxBacklogBytes() uint64 {
+	return max(2*l.core.config.Limits.ApplyBacklogBytes, min(uint64(l.appliedBytes.getSum(l.core.environment.Now())), l.core.config.Limits.UnappliedBytes)/2)
+}
 
 // canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
 // log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
 func (l *leadership) canAppendNormalCommands() bool {
-	windowBytes, commitIndex := min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes), l.core.log.CommitIndex
-	uncommittedBytes := l.core.log.GetSizeAfter(commitIndex)
-	voterCount, readyCount := 0, 0
+	windowBytes, maxBacklogBytes, uncommittedBytes := l.getWindowBytes(), l.getMaxBacklogBytes(), l.core.log.GetSizeAfter(l.core.log.CommitIndex)
+	voterCount, readyCount, saturatedCount := 0, 0, 0
 	l.core.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		if kind == raft.ProgressTypeLearner {
 			return
 		}
-		backlogBytes := l.core.state.getApplyBacklogBytes()
-		if id != l.core.config.ID {
-			backlogBytes = l.getFollower(id).applyBacklogBytes + l.core.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
-		}
 		voterCount++
-		if backlogBytes < l.getMaxBacklogBytes() && backlogBytes+uncommittedBytes < windowBytes {
+		if backlogBytes := l.getLagBytes(id, progress.Match); backlogBytes >= maxBacklogBytes {
+			saturatedCount++
+		} else if backlogBytes+uncommittedBytes < windowBytes {
 			readyCount++
 		}
 	})
+	if voterCount-saturatedCount <= voterCount/2 {
+		l.saturatedUntil = l.core.environment.Now() + saturationRetention
+	}
 	return readyCount > voterCount/2
+}
+
+// getLagBytes returns the size of the committed entries that replica id has not applied, as far as the leader knows.
+func (l *leadership) getLagBytes(id, matchIndex uint64) uint64 {
+	if id == l.core.config.ID {
+		return l.core.state.getApplyBacklogBytes()
+	}
+	commitIndex := l.core.log.CommitIndex
+	return l.getFollower(id).applyBacklogBytes + l.core.log.GetSizeBetween(min(matchIndex, commitIndex), commitIndex)
+}
+
+// getMaxLagBytes returns how far a ready replica may be behind.
+func (c *Core) getMaxLagBytes() uint64 {
+	return max(min(uint64(c.quorum.committedBytes.getSum(c.environment.Now())), 2*c.config.Limits.UnappliedBytes), c.config.Limits.LagBytes)
 }
 
 func (s *state) getApplyBacklogBytes() uint64 {
@@ -92,7 +135,7 @@ func (s *state) getApplyBacklogBytes() uint64 {
 // that its clients move to another one and its processor is free to catch up. It does the same while the log arrives late,
 // whether later than the heartbeats (commitDelay) or together with them (quorum.echoedSentAt).
 func (s *state) observeLag() {
-	lastIndex, limit := s.core.log.GetLast().Index, 2*s.core.config.Limits.UnappliedBytes
+	lastIndex, limit := s.core.log.GetLast().Index, s.core.getMaxLagBytes()
 	now, maxEchoAge := s.core.environment.Now(), 2*s.core.getProgressTimeout()
 	if s.isLagging {
 		limit /= 4

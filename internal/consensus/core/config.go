@@ -64,9 +64,11 @@ type Limits struct {
 	// UnappliedBytes bounds what a leader appends ahead of the applied index of a majority. It must cover a round trip
 	// at full load.
 	UnappliedBytes uint64
-	// ApplyBacklogBytes is the least that it may append ahead, however slow Apply is. Twice as much bounds the
-	// committed part, and thus the work that precedes a refutation. Half as much bounds a batch of normal commands.
+	// ApplyBacklogBytes is the least that it may append ahead, however slow Apply is. Twice as much may always be committed
+	// and unapplied, and half as much may always form one batch of normal commands.
 	ApplyBacklogBytes uint64
+	// LagBytes is how far a replica may always be behind and serve clients. At a high rate it grows to twice UnappliedBytes.
+	LagBytes uint64
 	// BatchBytes bounds one append message and one call of Apply.
 	BatchBytes uint64
 	// SyncIntervalBytes is the amount of log after which the state is made durable. A restart replays this much.

@@ -140,7 +140,7 @@ func (m *creditMonitor) countLostTime(sentAt time.Duration) {
 	}
 	timeout := maxHealthyDelay + slowStartRoundTrips*(now-sentAt)
 	paddingBytes := 2 * m.receivedBytes.getSum(now) * float64(timeout) / float64(m.receivedBytes.period)
-	m.startRound(min(uint64(paddingBytes), c.config.Limits.UnappliedBytes), timeout, func(responderIDs []uint64) {
+	m.startRound(min(uint64(paddingBytes), c.config.Limits.LagBytes), timeout, func(responderIDs []uint64) {
 		c.config.Logger.Warn("deposing a leader that does not advance the challenge clock", "leader", m.leaderID, "lost_time", m.lostTime, "supporters", responderIDs)
 		deposition := &pb.Deposition{Term: m.term, CandidateIds: slices.DeleteFunc(responderIDs, func(id uint64) bool { return id == m.leaderID })}
 		c.sendToOtherVoters(lanes.Raft, &pb.Message{Body: &pb.Message_Deposition{Deposition: deposition}})

@@ -197,7 +197,8 @@ func (c *Core) observeRole() {
 		c.leadership = &leadership{
 			core:         c,
 			followers:    map[uint64]*follower{},
-			appliedBytes: decayingSum{period: c.config.ElectionTimeout / 2},
+			appliedBytes: c.quorum.committedBytes.withPeriod(now, c.config.ElectionTimeout/2), // The window starts at the last leader's rate.
+			slack:        slack{startedAt: now, startIndex: c.log.CommitIndex},
 			firstReplyAt: now + (now - c.election.termStartedAt),
 		}
 	}

@@ -26,13 +26,16 @@ type leadership struct {
 	// lastAppendAt is the time of the last batch of normal commands, and pacedUntil the end of its share of the window.
 	lastAppendAt, pacedUntil time.Duration
 	appliedBytes             decayingSum
-	meter                    clock.Meter
-	heartbeatAt              time.Duration
-	lastTickAt               time.Duration
-	unappliedTicks           []uint64 // indexes, ascending
-	isTickDue                bool
-	followers                map[uint64]*follower
-	isChangePending          bool // a membership change is in the log but not applied
+	// saturatedUntil is the end of the use of saturatedPacingGain.
+	saturatedUntil  time.Duration
+	slack           slack
+	meter           clock.Meter
+	heartbeatAt     time.Duration
+	lastTickAt      time.Duration
+	unappliedTicks  []uint64 // indexes, ascending
+	isTickDue       bool
+	followers       map[uint64]*follower
+	isChangePending bool // a membership change is in the log but not applied
 	// firstReplyAt is one round trip, as long as that of the votes, after the election. Raft's quorum check starts then.
 	firstReplyAt time.Duration
 }
@@ -47,6 +50,8 @@ type follower struct {
 	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
 	acknowledgedAt    time.Duration
 	applyBacklogBytes uint64
+	// lagBytes is the result of getLagBytes at the start of the current slackInterval.
+	lagBytes uint64
 	// retention is what the leader requests for it if it falls behind.
 	retention retention
 }
@@ -85,7 +90,7 @@ func (l *leadership) getFollowerProgress(followerID uint64) (matchIndex uint64, 
 		}
 	})
 	isRecent := l.core.environment.Now()-l.getFollower(followerID).acknowledgedAt < l.core.config.ElectionTimeout
-	return matchIndex, matchIndex > 0 && isRecent && l.core.log.GetSizeAfter(matchIndex) <= 2*l.core.config.Limits.UnappliedBytes
+	return matchIndex, matchIndex > 0 && isRecent && l.core.log.GetSizeAfter(matchIndex) <= l.core.getMaxLagBytes()
 }
 
 func (l *leadership) handleTimer(now time.Duration) {
@@ -93,6 +98,7 @@ func (l *leadership) handleTimer(now time.Duration) {
 	if now-l.lastTickAt >= clock.TickInterval-TimerInterval/2 || l.isEarlyTickDue() {
 		l.isTickDue = true
 	}
+	l.adjustSlack(now)
 	if l.core.shouldResign() {
 		l.core.startHandover(AnyVoter)
 	}

@@ -16,6 +16,8 @@ type quorum struct {
 
 	// committedAt is the last time that the commit index advanced.
 	committedAt time.Duration
+	// committedBytes measures the log that has recently been committed.
+	committedBytes decayingSum
 	// contactAt is the last time that a leader is known to have committed entries and heard this replica.
 	contactAt time.Duration
 	// heardAt holds the time of each peer's last Raft message.
@@ -42,6 +44,7 @@ func (q *quorum) advanceCommitIndex(index uint64) {
 	if index <= q.core.log.CommitIndex {
 		return
 	}
+	q.committedBytes.addValue(q.core.environment.Now(), float64(q.core.log.GetSizeBetween(q.core.log.CommitIndex, index)))
 	q.core.log.CommitIndex, q.committedAt = index, q.core.environment.Now()
 	if q.core.leadership != nil {
 		q.contactAt = q.committedAt

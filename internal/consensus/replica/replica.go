@@ -39,8 +39,9 @@ const (
 
 var limits = core.Limits{
 	PendingBytes:      16 << 20,
-	UnappliedBytes:    4 << 20,
+	UnappliedBytes:    32 << 20,
 	ApplyBacklogBytes: 512 << 10,
+	LagBytes:          8 << 20,
 	BatchBytes:        1 << 20,
 	SyncIntervalBytes: 32 << 20,
 	RetainedBytes:     96 << 20,

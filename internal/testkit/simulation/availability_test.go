@@ -277,7 +277,7 @@ func TestClockKeepsPaceWhileApplyIsOverloaded(t *testing.T) {
 		c.getLatency, c.diskLatency, c.entryApplyDelay = getLatency, 30*time.Millisecond, 3*time.Millisecond
 		// Applying UnappliedBytes of transfers takes about 0.5 s, which is longer than the clock tolerates.
 		c.limits.PendingBytes, c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes = 128<<10, 64<<10, 8<<10
-		c.limits.BatchBytes, c.limits.RetainedBytes = 16<<10, 1<<20
+		c.limits.BatchBytes, c.limits.RetainedBytes, c.limits.LagBytes = 16<<10, 1<<20, 128<<10
 		c.startHosts()
 		c.repeatEvent(func() time.Duration { return c.entryApplyDelay / 3 }, func() bool { return c.proposeTransfer(c.hosts[0]) != nil })
 		c.runFor(time.Second)

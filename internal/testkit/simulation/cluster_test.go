@@ -28,6 +28,7 @@ var smallLimits = core.Limits{
 	PendingBytes:      8 << 10,
 	UnappliedBytes:    4 << 10,
 	ApplyBacklogBytes: 2 << 10,
+	LagBytes:          8 << 10,
 	BatchBytes:        1 << 10,
 	SyncIntervalBytes: 12 << 10,
 	RetainedBytes:     8 << 10,

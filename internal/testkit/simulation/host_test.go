@@ -42,6 +42,8 @@ type host struct {
 	truncatesSnapshots    bool // as a receiver
 	receivedSnapshotCount int
 
+	// extraEntryApplyDelay is added to the entryApplyDelay of the cluster.
+	extraEntryApplyDelay time.Duration
 	// sendDelay is added to every message that the host sends.
 	sendDelay time.Duration
 	// sendBytesPerSecond limits the host's outbound link unless it is 0.

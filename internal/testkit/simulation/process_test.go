@@ -107,7 +107,7 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 		if p.isRunning() {
 			startIndex := p.store.GetApplied().Index
 			err := work()
-			entryDelay := c.entryApplyDelay * time.Duration(p.store.GetApplied().Index-startIndex)
+			entryDelay := (c.entryApplyDelay + p.host.extraEntryApplyDelay) * time.Duration(p.store.GetApplied().Index-startIndex)
 			c.scheduleEvent(entryDelay+c.drawDuration(duration), func() { p.postEvent(func() { done(err) }) })
 		}
 	})

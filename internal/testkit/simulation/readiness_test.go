@@ -12,7 +12,7 @@ import (
 
 func TestFollowerWithADelayedLogRefusesUntilItIsCurrent(t *testing.T) {
 	c := newCluster(t, 1, 5)
-	c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes = 1<<20, 1<<20, 1<<20
+	c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes, c.limits.LagBytes = 1<<20, 1<<20, 1<<20, 2<<20
 	c.startHosts()
 	leader, followers := c.getRoles()
 	slow, startTime := followers[0], c.now
@@ -36,7 +36,7 @@ func TestFollowerWithADelayedLogRefusesUntilItIsCurrent(t *testing.T) {
 func TestFollowerWithAGrowingLinkDelayRefusesUntilItIsCurrent(t *testing.T) {
 	for _, growthPercent := range []time.Duration{10, 40, 200} {
 		c := newCluster(t, 1, 5)
-		c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes = 1<<20, 1<<20, 1<<20
+		c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes, c.limits.LagBytes = 1<<20, 1<<20, 1<<20, 2<<20
 		c.startHosts()
 		leader, followers := c.getRoles()
 		slow, startTime := followers[0], c.now
@@ -64,7 +64,7 @@ func TestFollowerWithAGrowingLinkDelayRefusesUntilItIsCurrent(t *testing.T) {
 
 func TestDistantFollowerStaysReadyAcrossALeaderChange(t *testing.T) {
 	c := newCluster(t, 1, 5)
-	c.limits.UnappliedBytes = 1 << 20
+	c.limits.UnappliedBytes, c.limits.LagBytes = 1<<20, 2<<20
 	c.startHosts()
 	leader, followers := c.getRoles()
 	distant, successor := followers[0], followers[1]

@@ -76,7 +76,7 @@ func TestLeadershipIsStableWhileAllReplicasAreDelayed(t *testing.T) {
 }
 
 var scaledLimits = core.Limits{
-	PendingBytes: 16 << 20 / loadScale, UnappliedBytes: 4 << 20 / loadScale, ApplyBacklogBytes: 512 << 10 / loadScale,
+	PendingBytes: 16 << 20 / loadScale, UnappliedBytes: 32 << 20 / loadScale, LagBytes: 8 << 20 / loadScale, ApplyBacklogBytes: 512 << 10 / loadScale,
 	BatchBytes: 1 << 20 / loadScale, SyncIntervalBytes: 32 << 20 / loadScale, RetainedBytes: 96 << 20 / loadScale,
 	MaxRetainedBytes: 1 << 30 / loadScale, SegmentBytes: 16 << 20 / loadScale,
 }

@@ -46,7 +46,7 @@ func TestClockRunsWhileAllReplicasAreDelayed(t *testing.T) {
 func TestReadsAndRestartsSucceedWhileAllReplicasAreDelayed(t *testing.T) {
 	c := newCluster(t, 1, 5)
 	// One fetch of recovery, and the window of the leader, must hold more than the ticks of a round trip.
-	c.limits.BatchBytes, c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes = 16<<10, 64<<10, 32<<10
+	c.limits.BatchBytes, c.limits.UnappliedBytes, c.limits.ApplyBacklogBytes, c.limits.LagBytes = 16<<10, 64<<10, 32<<10, 128<<10
 	c.startHosts()
 	for delay := 100 * time.Millisecond; delay <= 500*time.Millisecond; delay += 100 * time.Millisecond {
 		c.delayAllHosts(delay)

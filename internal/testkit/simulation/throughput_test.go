@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/clock"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+)
+
+const (
+	// transfersPerClaim makes the transfers of a scaled load as large in the log as the claims of production.
+	transfersPerClaim = 4
+	// baseCapacity is the number of claims that a replica can apply in a second.
+	baseCapacity = 16_000
+)
+
+// loadResult describes the writes that were answered during a measurement.
+type loadResult struct {
+	claimsPerSecond float64
+	p99Latency      time.Duration
+}
+
+// loadMeter sends a scaled open-loop load to the ready hosts.
+type loadMeter struct {
+	*cluster
+	latencies []time.Duration
+}
+
+func (c *cluster) startLoadMeter(claimsPerSecond int) *loadMeter {
+	meter := &loadMeter{cluster: c}
+	c.repeatEvery(getEntryDelay(claimsPerSecond), func() {
+		if ready := slices.DeleteFunc(slices.Clone(c.hosts), func(candidate *host) bool { return !candidate.isReady() }); len(ready) > 0 {
+			target, startTime, command := drawElement(&c.scheduler, ready...), c.now, c.workload.createTransfer()
+			target.process.postEvent(func() {
+				target.process.core.ProposeCommand(core.PriorityNormal, command, func(_ any, err error) {
+					if err == nil {
+						meter.latencies = append(meter.latencies, c.now-startTime)
+					}
+				})
+			})
+		}
+	})
+	return meter
+}
+
+// requireLoad runs for duration, in which the clock must run, readyHosts must stay ready, and no election may take place.
+func (m *loadMeter) requireLoad(duration time.Duration, expected loadResult, readyHosts []*host) {
+	startClock, termCount := m.getClock(), len(m.leaders)
+	m.latencies = nil
+	require.False(m.t, m.runUntil(duration, func() bool {
+		return slices.ContainsFunc(readyHosts, func(candidate *host) bool { return !candidate.isReady() })
+	}), "a replica is not ready")
+	require.NotEmpty(m.t, m.latencies)
+	slices.Sort(m.latencies)
+	actual := loadResult{float64(len(m.latencies)) * loadScale / transfersPerClaim / duration.Seconds(), m.latencies[len(m.latencies)*99/100]}
+	m.t.Logf("%.0f claims a second, p99 %v", actual.claimsPerSecond, actual.p99Latency.Round(time.Millisecond))
+	require.Greater(m.t, actual.claimsPerSecond, expected.claimsPerSecond)
+	require.Less(m.t, actual.p99Latency, expected.p99Latency)
+	require.Greater(m.t, m.getClock()-startClock, duration*95/100-clock.TickInterval) // Credit arrives in ticks.
+	require.Len(m.t, m.leaders, termCount)
+}
+
+// getEntryDelay returns the entryApplyDelay of a replica that can apply claimsPerSecond.
+func getEntryDelay(claimsPerSecond int) time.Duration {
+	return time.Second * loadScale / time.Duration(transfersPerClaim*claimsPerSecond)
+}
+
+func startScaledCluster(t *testing.T, getLatency func(direction) time.Duration, capacity int) *cluster {
+	t.Parallel()
+	c := newCluster(t, *firstSeed, 5)
+	c.limits, c.getLatency, c.entryApplyDelay = scaledLimits, getLatency, getEntryDelay(capacity)
+	c.startHosts()
+	return c
+}
+
+func TestThreeZonesKeepTheLocalCapacity(t *testing.T) {
+	for rate, expected := range map[int]loadResult{
+		baseCapacity * 7 / 10: {claimsPerSecond: 0.68 * baseCapacity, p99Latency: 500 * time.Millisecond},
+		baseCapacity * 5 / 4:  {claimsPerSecond: 0.84 * baseCapacity, p99Latency: 5 * time.Second}, // One zone reaches 0.965.
+	} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			c := startScaledCluster(t, getWANLatency, baseCapacity)
+			c.logWriteDelay = 30 * time.Millisecond
+			meter := c.startLoadMeter(rate)
+			c.runFor(6 * time.Second)
+			meter.requireLoad(4*time.Second, expected, c.hosts)
+		})
+	}
+}
+
+func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		capacityPercent, offeredPercent, expectedPercent int
+		staysReady                                       bool
+	}{
+		"slightly slower at the highest load": {85, 125, 80, true},
+		"much slower at the highest load":     {50, 125, 93, false},
+		"much slower, and just overloaded":    {30, 35, 34, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startScaledCluster(t, getLANLatency, baseCapacity)
+			_, followers := c.getRoles()
+			slower, readyHosts := followers[0], c.listHostsExcept(followers[0])
+			slower.extraEntryApplyDelay = getEntryDelay(baseCapacity*scenario.capacityPercent/100) - c.entryApplyDelay
+			meter := c.startLoadMeter(baseCapacity * scenario.offeredPercent / 100)
+			c.runFor(5 * time.Second)
+			if scenario.staysReady {
+				readyHosts = c.hosts
+			}
+			expected := loadResult{claimsPerSecond: float64(baseCapacity * scenario.expectedPercent / 100), p99Latency: 5 * time.Second}
+			if scenario.offeredPercent < 100 {
+				expected.p99Latency = 100 * time.Millisecond
+			}
+			meter.requireLoad(5*time.Second, expected, readyHosts)
+		})
+	}
+}
+
+func TestPacingFollowsAFastApply(t *testing.T) {
+	c := startScaledCluster(t, getLANLatency, 200_000)
+	c.logWriteDelay = 10 * time.Millisecond
+	meter := c.startLoadMeter(100_000)
+	c.runFor(1500 * time.Millisecond)
+	meter.requireLoad(500*time.Millisecond, loadResult{claimsPerSecond: 95_000, p99Latency: time.Second}, c.hosts)
+}
+
+func TestNewLeaderContinuesAtTheRateOfTheLast(t *testing.T) {
+	c := startScaledCluster(t, getWANLatency, baseCapacity)
+	meter := c.startLoadMeter(baseCapacity * 7 / 10)
+	c.runFor(4 * time.Second)
+	leader, followers := c.getRoles()
+	leader.killProcess()
+	c.runFor(2 * time.Second)
+	meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: 0.68 * baseCapacity, p99Latency: time.Second}, followers)
+}
