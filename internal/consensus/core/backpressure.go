@@ -45,9 +45,8 @@ func (s *decayingSum) withPeriod(now, period time.Duration) decayingSum {
 // getWindowBytes returns how much log may be unapplied: as much as the leader applies in getWindowDuration at its recent
 // rate. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
 func (l *leadership) getWindowBytes() uint64 {
-	limits := &l.core.config.Limits
 	windowBytes := l.appliedBytes.getSum(l.core.environment.Now()) * float64(l.getWindowDuration()) / float64(l.appliedBytes.period)
-	return min(max(uint64(windowBytes), limits.ApplyBacklogBytes), limits.UnappliedBytes)
+	return max(uint64(windowBytes), l.core.config.Limits.ApplyBacklogBytes)
 }
 
 // getWindowDuration grows on a slow path, such as one between zones, as far as the deadline of a tick has grown.
@@ -70,7 +69,7 @@ func (l *leadership) getNextAppendTime() time.Duration {
 }
 
 func (l *leadership) getMaxAppendBytes() uint64 {
-	return max(l.core.config.Limits.ApplyBacklogBytes/2, l.getWindowBytes()/batchesPerWindow)
+	return max(l.core.config.Limits.ApplyBacklogBytes/2, min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes)/batchesPerWindow)
 }
 
 func (l *leadership) recordAppend(batchBytes uint64) {
@@ -83,7 +82,6 @@ func (l *leadership) recordAppend(batchBytes uint64) {
 	}
 	l.lastAppendAt = now
 	l.pacedUntil = startAt + time.Duration(float64(l.getWindowDuration())*windowShare/gain)
-	l.slack.recordAppend(now, batchBytes)
 }
 
 // getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
@@ -94,14 +92,19 @@ func (l *leadership) getMaxBacklogBytes() uint64 {
 // canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
 // log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
 func (l *leadership) canAppendNormalCommands() bool {
-	windowBytes, maxBacklogBytes, uncommittedBytes := l.getWindowBytes(), l.getMaxBacklogBytes(), l.core.log.GetSizeAfter(l.core.log.CommitIndex)
+	windowBytes, maxBacklogBytes, commitIndex := min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes), l.getMaxBacklogBytes(), l.core.log.CommitIndex
+	uncommittedBytes := l.core.log.GetSizeAfter(commitIndex)
 	voterCount, readyCount, saturatedCount := 0, 0, 0
 	l.core.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		if kind == raft.ProgressTypeLearner {
 			return
 		}
+		backlogBytes := l.core.state.getApplyBacklogBytes()
+		if id != l.core.config.ID {
+			backlogBytes = l.getFollower(id).applyBacklogBytes + l.core.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
+		}
 		voterCount++
-		if backlogBytes := l.getLagBytes(id, progress.Match); backlogBytes >= maxBacklogBytes {
+		if backlogBytes >= maxBacklogBytes {
 			saturatedCount++
 		} else if backlogBytes+uncommittedBytes < windowBytes {
 			readyCount++
@@ -113,13 +116,8 @@ func (l *leadership) canAppendNormalCommands() bool {
 	return readyCount > voterCount/2
 }
 
-// getLagBytes returns the size of the committed entries that replica id has not applied, as far as the leader knows.
-func (l *leadership) getLagBytes(id, matchIndex uint64) uint64 {
-	if id == l.core.config.ID {
-		return l.core.state.getApplyBacklogBytes()
-	}
-	commitIndex := l.core.log.CommitIndex
-	return l.getFollower(id).applyBacklogBytes + l.core.log.GetSizeBetween(min(matchIndex, commitIndex), commitIndex)
+func (c *Core) getMeanEntryBytes() uint64 {
+	return max(c.log.GetSizeAfter(0)/max(c.log.GetLast().Index-c.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
 }
 
 // getMaxLagBytes returns how far a ready replica may be behind.
@@ -144,10 +142,9 @@ func (s *state) observeLag() {
 	if s.core.leadership != nil {
 		s.core.quorum.echoedSentAt = now
 	}
-	meanEntryBytes := max(s.core.log.GetSizeAfter(0)/max(lastIndex-s.core.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
 	missingCount := max(s.core.election.leaderCommitIndex, s.announcedIndex, lastIndex) - lastIndex
 	s.commitDelay.observeProgress(s.core.log.CommitIndex, s.announcedIndex, now, 2*s.core.getProgressTimeout())
-	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit || s.commitDelay.isExcessive ||
+	s.isLagging = s.getApplyBacklogBytes()+missingCount*s.core.getMeanEntryBytes() > limit || s.commitDelay.isExcessive ||
 		now-s.core.quorum.echoedSentAt > maxEchoAge
 }
 
@@ -166,7 +163,7 @@ func (c *Core) isFollowerBacklogFull(followerID uint64) bool {
 // sendWithBacklog sends message with the size of this replica's apply backlog.
 func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) {
 	c.state.reportedBacklogBytes = c.state.getApplyBacklogBytes()
-	message.ApplyBacklogBytes = c.state.reportedBacklogBytes
+	message.ApplyBacklogBytes, message.AppliedIndex = c.state.reportedBacklogBytes, c.state.applied.Index
 	c.sendMessage(to, lane, message)
 }
 
@@ -183,6 +180,7 @@ func (c *Core) releaseBackpressure(appliedBytes uint64) {
 
 func (c *Core) recordFollowerBacklog(from uint64, message *pb.Message) {
 	if c.leadership != nil {
-		c.leadership.getFollower(from).applyBacklogBytes = message.GetApplyBacklogBytes()
+		sender := c.leadership.getFollower(from)
+		sender.applyBacklogBytes, sender.appliedIndex = message.GetApplyBacklogBytes(), message.GetAppliedIndex()
 	}
 }

@@ -50,8 +50,8 @@ type follower struct {
 	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
 	acknowledgedAt    time.Duration
 	applyBacklogBytes uint64
-	// lagBytes is the result of getLagBytes at the start of the current slackInterval.
-	lagBytes uint64
+	// appliedIndex is the last one that it reported, and startAppliedIndex that at the start of the current slackInterval. 0 is unknown.
+	appliedIndex, startAppliedIndex uint64
 	// retention is what the leader requests for it if it falls behind.
 	retention retention
 }
@@ -167,6 +167,7 @@ func (l *leadership) takeNormalCommands(sharesAppend bool) (entries []*raftpb.En
 		entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 	}
 	l.recordAppend(initialBytes - queue.bytes)
+	l.slack.recordAppend(l.lastAppendAt, len(entries))
 	return entries
 }
 

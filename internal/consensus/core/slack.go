@@ -1,18 +1,15 @@
 package core
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-)
+import "time"
 
 const (
 	slackInterval = 500 * time.Millisecond
 	// minHealthyRateShare is the least share of the peak rate at which a lagging replica counts as healthy.
 	minHealthyRateShare = 2.0 / 3
-	// catchUpRateShare is the share of that replica's rate at which the leader appends for it.
-	catchUpRateShare = 0.8
+	// The leader appends at these shares of that replica's rate: the lower, the further it is behind.
+	minCatchUpShare, maxCatchUpShare = 0.5, 0.8
+	// maxUrgentLagSeconds is the lag above which only maxCatchUpShare applies, since a lower one would last until requests time out.
+	maxUrgentLagSeconds = 4
 	// maxThrottledIntervals is the number of consecutive intervals after which the leader measures an unthrottled one.
 	maxThrottledIntervals = 4
 	// peakRetention is how long a peak rate counts.
@@ -30,15 +27,15 @@ type slack struct {
 	// The current interval began at startedAt, with the commit index startIndex.
 	startedAt  time.Duration
 	startIndex uint64
-	// Rates are in bytes a second. maxRate is 0 unless the leader throttles.
+	// Rates are in entries a second. maxRate is 0 unless the leader throttles.
 	peakRate, maxRate      float64
 	peakAt, throttledUntil time.Duration
 	throttledCount         int
 }
 
-func (s *slack) recordAppend(now time.Duration, batchBytes uint64) {
+func (s *slack) recordAppend(now time.Duration, entryCount int) {
 	if s.maxRate > 0 {
-		s.throttledUntil = max(s.throttledUntil, now-TimerInterval) + time.Duration(float64(batchBytes)/s.maxRate*float64(time.Second))
+		s.throttledUntil = max(s.throttledUntil, now-TimerInterval) + time.Duration(float64(entryCount)/s.maxRate*float64(time.Second))
 	}
 }
 
@@ -48,25 +45,36 @@ func (l *leadership) adjustSlack(now time.Duration) {
 	if now-s.startedAt < slackInterval {
 		return
 	}
-	seconds := (now - s.startedAt).Seconds()
-	committedBytes := float64(log.GetSizeBetween(s.startIndex, log.CommitIndex))
-	if rate := committedBytes / seconds; rate > s.peakRate || now-s.peakAt > peakRetention {
+	seconds, committedCount := (now - s.startedAt).Seconds(), float64(log.CommitIndex-s.startIndex)
+	if rate := committedCount / seconds; rate > s.peakRate || now-s.peakAt > peakRetention {
 		s.peakRate, s.peakAt = rate, now
 	}
 	// A replica stays ready up to four times this lag, and becomes ready again at this one.
-	minLagBytes, slowestRate := l.core.getMaxLagBytes()/4, 0.0
-	l.core.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
-		observed, lagBytes := l.getFollower(id), l.getLagBytes(id, progress.Match)
-		rate := (committedBytes + float64(observed.lagBytes) - float64(lagBytes)) / seconds
-		isMeasured := id == l.core.config.ID || l.core.quorum.heardAt[id] > s.startedAt && progress.Match >= log.GetBase().Index
-		isBusy := min(observed.lagBytes, lagBytes) > minLagBytes
-		if kind != raft.ProgressTypeLearner && isMeasured && isBusy && rate >= minHealthyRateShare*s.peakRate && (slowestRate == 0 || rate < slowestRate) {
-			slowestRate = rate
+	minLagCount := l.core.getMaxLagBytes() / 4 / l.core.getMeanEntryBytes()
+	l.getFollower(l.core.config.ID).appliedIndex = l.core.state.applied.Index
+	s.maxRate = 0
+	for _, id := range l.core.state.membership.GetVoters() {
+		voter := l.getFollower(id)
+		isBusy := voter.startAppliedIndex != 0 && voter.startAppliedIndex+minLagCount < s.startIndex && voter.appliedIndex+minLagCount < log.CommitIndex
+		rate := (float64(voter.appliedIndex) - float64(voter.startAppliedIndex)) / seconds
+		if isBusy && rate > minHealthyRateShare*s.peakRate {
+			s.limitRate(rate, float64(log.CommitIndex-voter.appliedIndex)/rate)
 		}
-		observed.lagBytes = lagBytes
-	})
-	s.startedAt, s.startIndex, s.maxRate = now, log.CommitIndex, catchUpRateShare*slowestRate
+		voter.startAppliedIndex = voter.appliedIndex
+	}
+	s.startedAt, s.startIndex = now, log.CommitIndex
 	if s.throttledCount++; s.maxRate == 0 || s.throttledCount > maxThrottledIntervals {
 		s.maxRate, s.throttledUntil, s.throttledCount = 0, 0, 0
+	}
+}
+
+// limitRate lowers maxRate for a replica that applies at replicaRate, and needs lagSeconds for the committed entries.
+func (s *slack) limitRate(replicaRate, lagSeconds float64) {
+	share := maxCatchUpShare
+	if lagSeconds <= maxUrgentLagSeconds {
+		share = min(max(1-lagSeconds, minCatchUpShare), maxCatchUpShare)
+	}
+	if s.maxRate == 0 || share*replicaRate < s.maxRate {
+		s.maxRate = share * replicaRate
 	}
 }

@@ -138,3 +138,16 @@ func TestNewLeaderContinuesAtTheRateOfTheLast(t *testing.T) {
 	c.runFor(2 * time.Second)
 	meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: 0.68 * baseCapacity, p99Latency: time.Second}, followers)
 }
+
+func TestRestartedFollowerReturnsAtTheHighestLoad(t *testing.T) {
+	c := startScaledCluster(t, getLANLatency, baseCapacity)
+	c.startLoadMeter(baseCapacity * 5 / 4)
+	c.runFor(3 * time.Second)
+	_, followers := c.getRoles()
+	followers[0].killProcess()
+	c.runFor(time.Second)
+	followers[0].startProcess()
+	startTime := c.now
+	require.True(t, c.runUntil(10*time.Second, followers[0].isReady))
+	t.Log("ready after", c.now-startTime)
+}
