@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -98,13 +99,16 @@ type sweepFeed struct {
 	latest         atomic.Pointer[sweepBatch]
 	announcedIndex registry.CommitIndex
 
+	// pages has recent pages of the backlog.
+	pages *cache.Cache[pageKey, *sweepBatch]
+
 	subscriberCount atomic.Int64
 	// unassignedSequence is the lowest sequence above all those that were sent to a subscriber.
 	unassignedSequence atomic.Uint64
 }
 
 func newSweepFeed(state *registry.Store, isSeries bool) *sweepFeed {
-	feed := &sweepFeed{state: state, isSeries: isSeries}
+	feed := &sweepFeed{state: state, isSeries: isSeries, pages: cache.New[pageKey, *sweepBatch](pageCacheBytes)}
 	feed.latest.Store(&sweepBatch{err: apierror.New(apierror.Recovering, "the replica is starting"), superseded: make(chan struct{})})
 	return feed
 }

@@ -10,10 +10,6 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// refutationLookahead is the number of log entries after its last seal for which a message that is read from the
-// state lists refutations.
-const refutationLookahead = 2 * maxSweepRecords
-
 // maxSubscriberLag bounds the age, and thus the memory, of the batches that a slow subscriber retains.
 const maxSubscriberLag = 5 * time.Second
 
@@ -25,8 +21,6 @@ type sweepSubscriber struct {
 	send         func(*bcrv1.StreamSweepResponse) error
 	feed         *sweepFeed
 	nextSequence registry.Sequence
-	// announcedIndex is the commit index through which messages read from the state have listed refutations.
-	announcedIndex registry.CommitIndex
 	// sentFilters has the ids of the filters that the subscriber must remember, and sentWeight their weight.
 	sentFilters map[uint64]bool
 	sentWeight  int
@@ -61,7 +55,7 @@ func (f *Feeds) StreamSweep(
 			return err
 		}
 		if subscriber.needsBacklog(batch) {
-			if err := f.sendBacklog(ctx, subscriber, batch.nextSequence); err != nil {
+			if err := f.sendBacklog(ctx, subscriber, batch); err != nil {
 				return err
 			}
 			if subscriber.nextSequence < batch.nextSequence {
@@ -88,34 +82,9 @@ func getFirstSequence(view *registry.View, request *bcrv1.StreamSweepRequest) (r
 	return registry.Sequence(sequence), nil
 }
 
-// sendBacklog sends one message of the seals before endSequence, read from the state.
-func (f *Feeds) sendBacklog(ctx context.Context, subscriber *sweepSubscriber, endSequence registry.Sequence) error {
-	page, err := readState(ctx, f, func(view *registry.View) (*sweepBatch, error) {
-		return subscriber.readBacklog(view, endSequence)
-	})
-	if err != nil {
-		return err
-	}
-	_, err = subscriber.sendBatches(page, page)
-	return err
-}
-
 // needsBacklog reports whether the subscriber lacks seals through batch, and cannot continue with its records.
 func (s *sweepSubscriber) needsBacklog(batch *sweepBatch) bool {
 	return s.nextSequence < batch.nextSequence && s.nextSequence != batch.firstSequence
-}
-
-// readBacklog reads the subscriber's next seals before endSequence. It adds the refutations that followed
-// them: otherwise every watcher that reconnects would read each false claim.
-func (s *sweepSubscriber) readBacklog(view *registry.View, endSequence registry.Sequence) (*sweepBatch, error) {
-	page, err := s.feed.readBatch(view, s.nextSequence, endSequence)
-	if err != nil || s.feed.isSeries {
-		return page, err
-	}
-	afterIndex := max(s.announcedIndex, page.firstCommitIndex)
-	s.announcedIndex = min(page.commitIndex+refutationLookahead, view.CommitIndex())
-	page.refutedSequences, err = view.ListRefutedSequences(afterIndex, s.announcedIndex)
-	return page, err
 }
 
 // sendLive sends one message of published batches from first. It returns the next batch when that is due.
