@@ -64,7 +64,7 @@ type Config struct {
 }
 
 // getProtocolName returns the ALPN identifier, which has the versions of the wire format and of the rules.
-func (c *Config) getProtocolName() string { return fmt.Sprintf("bcr-peer/2.%d", c.RulesVersion) }
+func (c *Config) getProtocolName() string { return fmt.Sprintf("bcr-peer/3.%d", c.RulesVersion) }
 
 // Transport is a replica's endpoint. It is safe for concurrent use.
 type Transport struct {

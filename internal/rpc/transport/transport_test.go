@@ -67,7 +67,7 @@ func TestPeerWithOtherRulesIsRefused(t *testing.T) {
 	transporttest.Start(t, server)
 	dialer := tls.Dialer{Config: client.Identity.NewClientConfig(2)}
 	// The protocol of v0.1.0, and the wire format that ignores Payload.fences_membership.
-	dialer.Config.NextProtos = []string{"bcr-peer/1", fmt.Sprint("bcr-peer/1.", server.RulesVersion)}
+	dialer.Config.NextProtos = []string{"bcr-peer/1", fmt.Sprint("bcr-peer/1.", server.RulesVersion), fmt.Sprint("bcr-peer/2.", server.RulesVersion)}
 	_, err = dialer.DialContext(t.Context(), "tcp", server.Address)
 	require.ErrorContains(t, err, "no application protocol")
 }
