@@ -12,8 +12,13 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// depositType is the transaction type of an OP Stack deposit.
-const depositType = 0x7e
+// The receipts of these transaction types have fields after the four standard ones.
+const (
+	// depositType is that of an OP Stack deposit.
+	depositType = 0x7e
+	// phasedType is that of Base's transactions with phases of calls.
+	phasedType = 0x79
+)
 
 // receipt holds the consensus fields of a JSON-RPC receipt. go-ethereum's type cannot encode a deposit, and
 // requires fields that no hash covers.
@@ -27,6 +32,7 @@ type receipt struct {
 	Logs                  []receiptLog    `json:"logs"`
 	DepositNonce          *hexutil.Uint64 `json:"depositNonce"`
 	DepositReceiptVersion *hexutil.Uint64 `json:"depositReceiptVersion"`
+	CommittedPhases       *hexutil.Uint64 `json:"committedPhases"`
 
 	// From and To are not verified. They only identify a state-sync receipt.
 	From common.Address  `json:"from"`
@@ -69,7 +75,7 @@ func (r rawReceipts) convertToArbitrumClassic() rawReceipts {
 	return converted
 }
 
-// encodeReceipts gives every type but a deposit the four standard fields. The receipts root decides whether that is right.
+// encodeReceipts gives every other type than depositType and phasedType the four standard fields. The receipts root decides whether that is right.
 func encodeReceipts(receipts []receipt) rawReceipts {
 	encoded := make(rawReceipts, len(receipts))
 	for i := range receipts {
@@ -80,6 +86,9 @@ func encodeReceipts(receipts []receipt) rawReceipts {
 		}
 		if receipt.Type == depositType && receipt.DepositReceiptVersion != nil {
 			fields = append(fields, receipt.DepositNonce, receipt.DepositReceiptVersion)
+		}
+		if receipt.Type == phasedType && receipt.CommittedPhases != nil {
+			fields = append(fields, receipt.CommittedPhases)
 		}
 		var buffer bytes.Buffer
 		if receipt.Type != types.LegacyTxType {

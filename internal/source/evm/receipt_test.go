@@ -2,9 +2,13 @@ package evm
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/require"
@@ -38,4 +42,18 @@ func FuzzAppendEvents(f *testing.F) {
 		}
 		require.Equal(t, expected.AppendPacked(nil), actual.AppendPacked(nil))
 	})
+}
+
+func TestBaseReceiptEndsWithItsCommittedPhases(t *testing.T) {
+	bloom, contract := strings.Repeat("00", types.BloomByteLength), strings.Repeat("11", common.AddressLength)
+	for committedPhases, encodedCount := range map[string]string{"0x0": "80", "0x2": "02"} {
+		var receipts []receipt
+		require.NoError(t, json.Unmarshal(fmt.Appendf(nil, `[{"type": "0x79", "status": "0x1", "cumulativeGasUsed": "0x5208", "logsBloom": "0x%s",
+			"logs": [{"address": "0x%s", "topics": [], "data": "0x"}], "committedPhases": %q, "phaseStatuses": ["0x1"]}]`, bloom, contract, committedPhases), &receipts))
+		encoded := encodeReceipts(receipts)[0]
+		require.Equal(t, "0x79"+"f90121"+"01"+"825208"+"b90100"+bloom+"d8d794"+contract+"c080"+encodedCount, hexutil.Encode(encoded))
+		var block ledger.Block
+		require.NoError(t, appendEvents(&block, 0, encoded))
+		require.Len(t, block.Events, 1)
+	}
 }
