@@ -3,6 +3,7 @@ package claim
 import (
 	"crypto/ecdsa"
 	"errors"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -17,9 +18,15 @@ import (
 // or 28.
 type Signature [crypto.SignatureLength]byte
 
+const contractWalletHint = "(a contract wallet cannot sign, but any other account can bond a claim about it)"
+
 // ParseSignature is the inverse of Signature.Hex.
 func ParseSignature(text string) (Signature, error) {
 	var signature Signature
+	// A contract wallet's signature has any length. It is empty if the wallet has approved the digest on its chain.
+	if digits, isHex := strings.CutPrefix(text, "0x"); isHex && (digits == "" || len(digits) > 2*len(signature)) {
+		return Signature{}, apierror.New(apierror.InvalidSignature, "signature has %d bytes, expected %d %s", (len(digits)+1)/2, len(signature), contractWalletHint)
+	}
 	if err := hexfield.ParseHex("signature", text, signature[:]); err != nil {
 		return Signature{}, apierror.New(apierror.InvalidSignature, "%v", err)
 	}
@@ -39,8 +46,7 @@ func (s Signature) verifySigner(digest common.Hash, signer common.Address) error
 		return apierror.New(apierror.InvalidSignature, "%v", err)
 	}
 	if err != nil || recovered != signer {
-		return apierror.New(apierror.InvalidSignature,
-			"signature is not by %s over digest %s (a contract wallet cannot sign, but any other account can bond a claim about it)", signer, digest)
+		return apierror.New(apierror.InvalidSignature, "signature is not by %s over digest %s %s", signer, digest, contractWalletHint)
 	}
 	return nil
 }

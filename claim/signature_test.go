@@ -3,8 +3,10 @@ package claim_test
 import (
 	"crypto/ecdsa"
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/big"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -143,4 +145,12 @@ func FuzzSignedClaim(f *testing.F) {
 			require.Equal(t, expected.ID(), statement.ID())
 		}
 	})
+}
+
+func TestSignatureOfAContractWalletGetsItsSizeAndTheHint(t *testing.T) {
+	for _, byteCount := range []int{0, 66, 130, 224, 1000} {
+		_, err := claim.ParseSignature("0x" + strings.Repeat("ab", byteCount))
+		requireReason(t, apierror.InvalidSignature, err)
+		require.ErrorContains(t, err, fmt.Sprintf("signature has %d bytes, expected 65 (a contract wallet cannot sign", byteCount))
+	}
 }

@@ -30,11 +30,12 @@ func ParseHex(field, text string, dst []byte) error {
 			return nil
 		}
 	}
-	text = text[:min(len(text), maxQuotedLength)]
-	if digits := privateKeyPattern.FindString(text); digits != "" {
-		return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got a value with %d (not shown, since it could be a private key)", field, 2*len(dst), len(digits))
+	quoted := text[:min(len(text), maxQuotedLength)]
+	if match := privateKeyPattern.FindStringIndex(quoted); match != nil {
+		digitCount := len(text) - match[0] - len(strings.TrimLeft(text[match[0]:], "0123456789abcdefABCDEF"))
+		return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got a value with %d (not shown, since it could be a private key)", field, 2*len(dst), digitCount)
 	}
-	return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got %q", field, 2*len(dst), text)
+	return apierror.New(apierror.InvalidArgument, "%s: expected 0x and %d hex digits, got %q", field, 2*len(dst), quoted)
 }
 
 // ParseAddress decodes an address. One in mixed case must have a valid EIP-55 checksum.
