@@ -63,6 +63,7 @@ The data is kept across restarts. The hosts, ports and sweep threshold are fixed
 			if extraEventsPath != "" {
 				config.SourceArgs = append(config.SourceArgs, "--extra-events", extraEventsPath)
 			}
+			config.RequiresBasePort = command.Flags().Changed("base-port") && config.PreferredBasePort != 0
 			return runDevCluster(command, config)
 		},
 	}
@@ -73,7 +74,7 @@ The data is kept across restarts. The hosts, ports and sweep threshold are fixed
 	flags.IntVar(&config.KeeperCount, "keepers", 0, "number of keeper processes (default: one for each host, or 2 with a single source)")
 	flags.IntVar(&config.GatewayCount, "gateways", 0, "number of gateway processes")
 	flags.IntVar(&config.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim before it is final (default: a majority)")
-	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s; another range is used if one is taken")
+	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s, or 0 for any free range; only the default is replaced if one is taken")
 	flags.StringVar(&config.Preset, "preset", "", "simulated chain: small (default), medium or full")
 	flags.StringVar(&config.SourceDirectory, "source-dir", "", "existing source `directory` to serve, such as one from bcr source import")
 	flags.StringVar(&extraEventsPath, "extra-events", "", "JSON Lines `file` of events to add to the simulated chain")

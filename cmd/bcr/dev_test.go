@@ -4,6 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
+	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,7 +28,10 @@ import (
 func startDev(t *testing.T, directory string, arguments ...string) (dev *exec.Cmd, suggestions []string) {
 	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		dev = exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "dev", "--data-dir", directory, "--base-port=0",
-			"--replicas=3", "--watchers=1", "--source-arg=--blocks=100")
+			"--replicas=3", "--watchers=1")
+		if !strings.Contains(strings.Join(arguments, " "), "--blocks=") {
+			dev.Args = append(dev.Args, "--source-arg=--blocks=100")
+		}
 		errorPath := filepath.Join(t.TempDir(), "stderr")
 		errorFile, err := os.Create(errorPath)
 		require.NoError(t, err)
@@ -165,4 +171,28 @@ func TestDevThatIsInterruptedDuringTheIndexWaitDoesNotReportReadiness(t *testing
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
 	_ = dev.Wait() // The exit code depends on whether the start had ended.
 	require.NotContains(t, output.String(), "is ready")
+}
+
+func TestDevRefusesABasePortThatItCannotUse(t *testing.T) {
+	t.Parallel()
+	runDev := func(directory string, basePort int) string {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		dev := exec.CommandContext(ctx, devnettest.BuildBinary(t), "dev", "--data-dir", directory, fmt.Sprint("--base-port=", basePort), "--source-arg=--blocks=100")
+		dev.Cancel = func() error { return dev.Process.Signal(os.Interrupt) }
+		output, err := dev.CombinedOutput()
+		require.Error(t, err)
+		return string(output)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	takenPort := listener.Addr().(*net.TCPAddr).Port
+	require.Contains(t, runDev(t.TempDir(), takenPort), "address already in use")
+	require.Contains(t, runDev(t.TempDir(), 65400), "expected 1 to 65336")
+
+	directory := t.TempDir()
+	dev, _ := startDev(t, directory)
+	require.NoError(t, cmp.Or(dev.Process.Signal(os.Interrupt), dev.Wait()))
+	require.Contains(t, runDev(directory, takenPort), "holds a cluster with the base port")
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -19,8 +20,10 @@ import (
 
 // newCommand returns a bcr cluster command with the operator's credentials.
 func (c *testCluster) newCommand(arguments ...any) *exec.Cmd {
-	command := exec.CommandContext(c.t.Context(), devnettest.BuildBinary(c.t), "cluster",
-		"--genesis", c.Layout.GenesisPath(), "--token-file", c.Layout.OperatorTokenPath())
+	command := exec.CommandContext(c.t.Context(), devnettest.BuildBinary(c.t), "cluster", "--token-file", c.Layout.OperatorTokenPath())
+	if !slices.Contains(arguments, "--genesis") {
+		command.Args = append(command.Args, "--genesis", c.Layout.GenesisPath())
+	}
 	for _, argument := range arguments {
 		command.Args = append(command.Args, fmt.Sprint(argument))
 	}

@@ -27,7 +27,7 @@ func startDevCluster(t *testing.T, directory string) (processID int, sourceURL s
 	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/bcr").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	command := exec.CommandContext(t.Context(), binary, "dev", "--data-dir", directory,
-		"--base-port", "27400", "--source-arg=--blocks=200", "--source-arg=--block-interval=250ms")
+		"--base-port", "0", "--source-arg=--blocks=200", "--source-arg=--block-interval=250ms")
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Stderr = os.Stderr
 	stdout, err := command.StdoutPipe()

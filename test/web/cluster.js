@@ -56,7 +56,8 @@ class Cluster {
     appendFileSync(this.#eventsPath, readFileSync(extraEventsPath));
     // A source directory selects a single source, which the tests restart to add events.
     const sourceArgument = `--source-dir=${join(this.dataDirectory, "source")}`;
-    const chainArguments = [sourceArgument, "--extra-events", this.#eventsPath, "--source-arg=--blocks=1000"];
+    const eventArguments = devArguments.includes("--extra-events") ? [] : ["--extra-events", this.#eventsPath];
+    const chainArguments = [sourceArgument, ...eventArguments, "--source-arg=--blocks=1000"];
     this.#spawnChild(
       ["dev", "--data-dir", this.dataDirectory, "--base-port=0", ...chainArguments, ...devArguments],
       "pipe",
@@ -130,11 +131,11 @@ class Cluster {
     while (existsSync(`/proc/${pid}`)) await sleep(10);
   }
 
-  /** Starts a killed process with its original arguments and extraArguments. It does not wait until the process is ready. */
-  startProcess(name, ...extraArguments) {
+  /** Starts a killed process with its recorded arguments. It does not wait until the process is ready. */
+  startProcess(name) {
     const entry = this.#processes.get(name);
     const logFile = openSync(join(this.dataDirectory, "logs", `${name}.log`), "a");
-    entry.pid = this.#spawnChild([...entry.args, ...extraArguments], logFile, logFile).pid;
+    entry.pid = this.#spawnChild(entry.args, logFile, logFile).pid;
   }
 
   async waitForSource() {
@@ -166,7 +167,9 @@ class Cluster {
     const height = Math.floor((Date.now() - config.genesis_time_ms) / config.block_interval_ms) + 1;
     const eventsPath = join(this.dataDirectory, "liquidation.jsonl");
     writeLiquidations(eventsPath, wallet, [{ height }]);
-    this.startProcess("source", "--extra-events", eventsPath);
+    const { args } = this.#processes.get("source");
+    args[args.indexOf("--extra-events") + 1] = eventsPath;
+    this.startProcess("source");
     await this.waitForSource();
     return height;
   }

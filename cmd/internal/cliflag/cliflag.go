@@ -15,17 +15,12 @@ import (
 	"github.com/wuyan-lending/bcr/policy"
 )
 
-// singleValueFlags name what a command is about, so a dropped value would go unchecked or unpaid. A list flag may have such a name.
-var singleValueFlags = []string{"wallet", "wallets", "policy", "account", "to", "amount", "payee"}
-
-var errRepeatedFlag = errors.New("the flag is repeated, but takes only one value")
-
 // EnforceSyntax changes how root and its current subcommands parse their command line:
 //   - An integer is decimal. pflag alone reads 01000 as octal.
 //   - A duration has the syntax of policy files, which includes days and excludes negative values.
 //   - An empty value or argument is an error, so an unset shell variable never selects a default.
 //   - An address in the form of a private key is an error, so that it is never sent to a server.
-//   - A second, different value for one of singleValueFlags is an error. pflag alone keeps only the last.
+//   - A second, different value for a flag that takes one is an error. pflag alone keeps only the last.
 func EnforceSyntax(root *cobra.Command) {
 	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		// A shell passes an empty argument to request the completions of a new word.
@@ -40,10 +35,12 @@ func EnforceSyntax(root *cobra.Command) {
 func wrapFlags(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		placeholder, _ := pflag.UnquoteUsage(flag)
-		if _, isList := flag.Value.(pflag.SliceValue); !isList && slices.Contains(singleValueFlags, flag.Name) {
-			flag.Value = singleValue{Value: flag.Value, flag: flag}
-		}
+		_, isList := flag.Value.(pflag.SliceValue)
+		isMap := strings.HasPrefix(flag.Value.Type(), "stringTo")
 		flag.Value = strictValue{Value: flag.Value, isAddress: strings.HasPrefix(placeholder, "address")}
+		if !isList && !isMap {
+			flag.Value = &singleValue{Value: flag.Value}
+		}
 		if flag.DefValue == "[]" || flag.DefValue == "0s" {
 			flag.DefValue = "" // --help hides these defaults only for pflag's own types.
 		}
@@ -56,14 +53,19 @@ func wrapFlags(command *cobra.Command) {
 // singleValue refuses to replace a value from the command line.
 type singleValue struct {
 	pflag.Value
-	flag *pflag.Flag
+	// text is that value, or empty.
+	text string
 }
 
-func (v singleValue) Set(text string) error {
-	if v.flag.Changed && text != v.String() {
-		return errRepeatedFlag
+func (v *singleValue) Set(text string) error {
+	if v.text != "" && text != v.text {
+		return errors.New("the flag is repeated, but takes only one value")
 	}
-	return v.Value.Set(text)
+	if err := v.Value.Set(text); err != nil {
+		return err
+	}
+	v.text = text
+	return nil
 }
 
 // strictValue validates the text of a flag, and passes it on in a form that pflag reads unambiguously.
@@ -85,11 +87,10 @@ func (v strictValue) Set(text string) error {
 		if !isDecimal {
 			return errors.New("expected a decimal integer")
 		}
-		err := v.Value.Set(number.String())
-		if err != nil && !errors.Is(err, errRepeatedFlag) {
+		if v.Value.Set(number.String()) != nil {
 			return fmt.Errorf("the value is outside the range of %s", v.Type())
 		}
-		return err
+		return nil
 	case "duration":
 		duration, err := policy.ParseDuration(text)
 		if err != nil {

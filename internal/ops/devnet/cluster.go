@@ -53,6 +53,8 @@ type Config struct {
 	KeeperBalance uint64
 	// PreferredBasePort, if set and free, is the first of the cluster's 200 ports.
 	PreferredBasePort int
+	// RequiresBasePort makes Start fail instead of using other ports, also those of an existing cluster.
+	RequiresBasePort bool
 
 	// WatcherCount is the number of watcher processes.
 	WatcherCount int
@@ -132,7 +134,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 		return err
 	}
 	if c.Genesis, err = genesis.Load(c.Layout.GenesisPath()); err == nil {
-		c.ports, err = reserveGenesisPorts(c.Genesis)
+		c.ports, err = reserveGenesisPorts(c.Genesis, c.config)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = c.createGenesis()
 	}
@@ -167,7 +169,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) createGenesis() (err error) {
-	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort); err != nil {
+	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort, c.config.RequiresBasePort); err != nil {
 		return err
 	}
 	var members []genesis.Replica

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -40,11 +41,11 @@ type portBlock struct {
 	reservation net.PacketConn
 }
 
-// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others in random order.
-func reserveFreePorts(preferredBasePort int) (*portBlock, error) {
+// reserveFreePorts tries the block at preferredBasePort, unless that is 0, and then the others in random order, unless isRequired.
+func reserveFreePorts(preferredBasePort int, isRequired bool) (*portBlock, error) {
 	if preferredBasePort != 0 {
-		if block, err := reservePorts(preferredBasePort); err == nil {
-			return block, nil
+		if block, err := reservePorts(preferredBasePort); err == nil || isRequired {
+			return block, err
 		}
 	}
 	return reserveRandomBlock(false)
@@ -80,6 +81,9 @@ func listBasePorts(ephemeralRange string, prefersSpare bool) []int {
 }
 
 func reservePorts(basePort int) (*portBlock, error) {
+	if maxBasePort := math.MaxUint16 + 1 - portsPerBlock; basePort < 1 || basePort > maxBasePort {
+		return nil, fmt.Errorf("the base port is %d; expected 1 to %d", basePort, maxBasePort)
+	}
 	reservation, err := net.ListenPacket("udp", formatAddress(basePort))
 	if err != nil {
 		return nil, fmt.Errorf("another cluster uses the ports from %d: %w", basePort, err)
@@ -88,7 +92,7 @@ func reservePorts(basePort int) (*portBlock, error) {
 		listener, err := net.Listen("tcp", formatAddress(basePort+offset))
 		if err != nil {
 			reservation.Close()
-			return nil, err
+			return nil, fmt.Errorf("the ports %d to %d are not all free: %w", basePort, basePort+portsPerBlock-1, err)
 		}
 		listener.Close()
 	}
@@ -108,13 +112,17 @@ func StartWhenPortsAreFree(ctx context.Context, config Config) (*Cluster, error)
 }
 
 // reserveGenesisPorts reserves the block of an existing cluster.
-func reserveGenesisPorts(document *genesis.Genesis) (*portBlock, error) {
+func reserveGenesisPorts(document *genesis.Genesis, config Config) (*portBlock, error) {
 	first := document.Replicas[0]
 	var peerPort int
 	if _, err := fmt.Sscanf(first.PeerAddress, addressFormat, &peerPort); err != nil {
 		return nil, fmt.Errorf("peer address %s is not that of a local cluster", first.PeerAddress)
 	}
-	return reservePorts(peerPort - peerPortOffset - int(first.ID))
+	basePort := peerPort - peerPortOffset - int(first.ID)
+	if config.RequiresBasePort && basePort != config.PreferredBasePort {
+		return nil, fmt.Errorf("%s holds a cluster with the base port %d, not %d", config.Directory, basePort, config.PreferredBasePort)
+	}
+	return reservePorts(basePort)
 }
 
 // formatURL returns the URL of the daemon at portOffset.

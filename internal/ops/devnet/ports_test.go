@@ -7,10 +7,10 @@ import (
 )
 
 func TestReservedPortsAreNotHandedOutAgain(t *testing.T) {
-	first, err := reserveFreePorts(0)
+	first, err := reserveFreePorts(0, false)
 	require.NoError(t, err)
 	defer first.reservation.Close()
-	second, err := reserveFreePorts(first.basePort)
+	second, err := reserveFreePorts(first.basePort, false)
 	require.NoError(t, err)
 	defer second.reservation.Close()
 	require.NotEqual(t, first.basePort, second.basePort)
