@@ -3,13 +3,18 @@ package version
 
 import "runtime/debug"
 
-// release is set by the linker in a release build.
-var release string
+// Release is the version of this source tree. typescript/package.json states the same one.
+const Release = "v0.6.0"
 
-// Get returns the release, or else the module version that the Go toolchain recorded.
+// Get returns Release, followed by the commit if the Go toolchain has recorded one.
 func Get() string {
-	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
-		return info.Main.Version
+	const shortHashLength = 7
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return Release + "+" + setting.Value[:min(len(setting.Value), shortHashLength)]
+			}
+		}
 	}
-	return release
+	return Release
 }
