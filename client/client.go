@@ -37,6 +37,9 @@ const (
 type Config struct {
 	// ReplicaURLs are tried in order, from a random one. Sequential calls stay with a replica until it fails, or is silent
 	// for 500 ms while another answers. Concurrent claims and verdicts go to the replica with the fewest calls in flight.
+	//
+	// Every call fails with WrongRegistry if two of them serve different registries or epochs. Without RegistryID, calls also
+	// fail with Unavailable until each URL has answered once, or is the client URL of a member according to one that has.
 	ReplicaURLs []string
 	// StartsAtFirstReplica starts with ReplicaURLs[0] instead and spreads nothing, for a caller that lists its nearest
 	// replica first.
@@ -87,7 +90,10 @@ type Client struct {
 }
 
 // New returns a client. It connects on first use.
-func New(config Config) (*Client, error) {
+func New(config Config) (*Client, error) { return newClient(config, false) }
+
+// newClient with areGateways returns the client of a gatewaySet, which checks the URLs itself.
+func newClient(config Config, areGateways bool) (*Client, error) {
 	if len(config.ReplicaURLs) == 0 {
 		return nil, errors.New("no replica URL is configured")
 	}
@@ -106,9 +112,11 @@ func New(config Config) (*Client, error) {
 	if !config.StartsAtFirstReplica {
 		replicas.currentIndex.Store(rand.Int64N(int64(len(config.ReplicaURLs))))
 	}
+	registryID := ""
 	if config.RegistryID != (common.Hash{}) {
-		replicas.registryID = config.RegistryID.Hex()
+		registryID = config.RegistryID.Hex()
 	}
+	replicas.binder = newRegistryBinder(replicas, registryID, len(config.ReplicaURLs) > 1 && !areGateways)
 	if config.Key != nil {
 		if config.RegistryID == (common.Hash{}) {
 			return nil, errors.New("Config.Key requires Config.RegistryID")
@@ -146,6 +154,7 @@ func (c *Client) Close() {
 	if c.gateways != nil {
 		c.gateways.client.Close()
 	}
+	c.replicas.binder.stopCheck()
 	c.replicas.httpClient.CloseIdleConnections()
 	c.replicas.silence.httpClient.CloseIdleConnections()
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
-	"github.com/wuyan-lending/bcr/internal/base/registryid"
 	"github.com/wuyan-lending/bcr/internal/base/upload"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -43,8 +42,7 @@ type attemptURLKey struct{}
 type replicaSet struct {
 	httpClient *http.Client
 	urls       []*url.URL
-	// registryID is empty without Config.RegistryID.
-	registryID string
+	binder     *registryBinder
 	// credentials is nil without Config.Key.
 	credentials  *credential.Issuer
 	currentIndex atomic.Int64
@@ -64,14 +62,21 @@ func (s *replicaSet) getTarget(ctx context.Context) *url.URL {
 }
 
 func (s *replicaSet) Do(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	bound, err := s.binder.getBinding(ctx)
+	if err != nil {
+		return nil, convertCheckError(ctx, err, slices.Index(s.urls, s.getTarget(ctx)))
+	}
+	return s.sendRequest(request, bound)
+}
+
+func (s *replicaSet) sendRequest(request *http.Request, bound *binding) (*http.Response, error) {
 	target := s.getTarget(request.Context())
 	// Attempts share one header map, which the transport may still be reading for a canceled attempt.
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
-	if s.registryID != "" {
-		request.Header.Set(registryid.Header, s.registryID)
-	}
+	bound.setHeaders(request.Header)
 	if err := s.credentials.SetHeader(request.Header); err != nil {
 		return nil, err
 	}
@@ -234,6 +239,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 	mayBeApplied, wasOverloaded := false, false
 	misconfigured := map[int64]bool{} // the URLs whose latest attempt showed a misconfiguration, by index
 	for {
+		sent := r.replicas.binder.current.Load()
 		response, wasSent, err := target.sendAttempt(upload.WithRetryTime(ctx, time.Until(retryDeadline)), next, request, attemptTimeout)
 		if err == nil && hasUnconfirmedVerdict(response) {
 			return target.findConfirmedResponse(ctx, response, next, request, attemptTimeout), nil
@@ -248,7 +254,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		if connect.CodeOf(err) == connect.CodeDeadlineExceeded || os.IsTimeout(err) {
 			attemptTimeout += attemptTimeout / 2
 		}
-		failure := convertError(err, target.getURL().Host)
+		failure := r.replicas.binder.reviewFailure(ctx, sent, convertError(err, target.getURL().Host))
 		if isClaim && failure.Reason == apierror.Overloaded {
 			if wasOverloaded { // The first refusal fails over without a backoff, since another replica may be idle.
 				r.replicas.backOffClaim(ctx, &overloadBackoff)
@@ -303,6 +309,10 @@ func (f *failover) sendAttempt(
 	response, err = next(traceConnection(ctx, &wasConnected), request)
 	f.replicas.load.finishAttempt(f.index, err == nil)
 	f.wasSilent = errors.Is(context.Cause(ctx), errSilent)
+	if connect.CodeOf(err) == connect.CodeCanceled && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		// An extensible timeout cancels ctx, and Connect reports ctx.Err instead of the cause.
+		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+	}
 	return response, wasConnected.Load(), err
 }
 

@@ -86,6 +86,7 @@ func newClient(t *testing.T, config client.Config) *client.Client {
 	created, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(created.Close)
+	created.SkipURLCheck()
 	return created
 }
 

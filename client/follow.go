@@ -81,6 +81,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 			}
 			uploadTime = 0
 		}
+		sent := client.replicas.binder.current.Load()
 		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
 		streamErr := readStream(streamCtx, open, request, idleTimeout+uploadTime, idleTimeout, func(response *Response) bool {
 			client.replicas.silence.recordData(target.index)
@@ -103,7 +104,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		} else if handleErr != nil {
 			return handleErr
 		}
-		failure := convertError(streamErr, target.getURL().Host)
+		failure := client.replicas.binder.reviewFailure(ctx, sent, convertError(streamErr, target.getURL().Host))
 		if isMisconfigured[target.index] = isMisconfiguration(streamErr); slices.Contains(isMisconfigured, false) {
 			failure = limitToOneURL(streamErr, failure)
 		}

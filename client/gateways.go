@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/internal/urllist"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -22,6 +23,7 @@ const gatewayProbeInterval = time.Second
 type gatewaySet struct {
 	// client treats the gateways as its replicas.
 	client    *Client
+	guard     *urllist.Guard
 	isFailing atomic.Bool
 	probes    *rate.Limiter
 }
@@ -54,11 +56,16 @@ func newGatewaySet(config Config) (*gatewaySet, error) {
 	})
 	config.ReplicaURLs, config.GatewayURLs = config.GatewayURLs, nil
 	config.Interceptors = append(slices.Clip(config.Interceptors), countFailures)
-	gateways, err := New(config)
+	gateways, err := newClient(config, true)
 	if err != nil {
 		return nil, fmt.Errorf("Config.GatewayURLs: %w", err)
 	}
-	return &gatewaySet{client: gateways, probes: rate.NewLimiter(rate.Every(gatewayProbeInterval), 1)}, nil
+	// A claim is signed for one registry and epoch, so a gateway that is down need not be checked.
+	var servers []urllist.Server
+	for _, url := range config.ReplicaURLs {
+		servers = append(servers, urllist.NewServer(gateways.replicas.silence.httpClient, url))
+	}
+	return &gatewaySet{client: gateways, guard: urllist.NewGuard(urllist.Registry, servers), probes: rate.NewLimiter(rate.Every(gatewayProbeInterval), 1)}, nil
 }
 
 // SubmitClaim has a signed claim sealed, through a gateway if Config.GatewayURLs has one that works.
@@ -66,6 +73,9 @@ func (c *Client) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	gateways := c.gateways
 	if gateways == nil || ctx.Value(firstReplicaKey{}) != nil || gateways.isFailing.Load() && !gateways.probes.Allow() {
 		return c.RegistryServiceClient.SubmitClaim(ctx, request)
+	}
+	if err := gateways.guard.Check(ctx); err != nil {
+		return nil, apierror.From(err)
 	}
 	gatewayCtx, cancel := context.WithCancel(ctx)
 	defer cancel()

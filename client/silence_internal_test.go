@@ -27,6 +27,7 @@ func TestDataFromAReplicaCountsForEveryClientWithTheDefaultDialer(t *testing.T) 
 	createDetector := func(dial dialFunc, urls ...string) *silenceDetector {
 		created, err := New(Config{ReplicaURLs: urls, DialContext: dial})
 		require.NoError(t, err)
+		created.SkipURLCheck()
 		return &created.replicas.silence
 	}
 	const answeringURL, silentURL = "http://127.0.0.1:1/answering", "http://127.0.0.1:1/silent"
@@ -59,6 +60,7 @@ func TestTwoReplicasThatBecomeSilentInTurnDelayACallByUnderOneSecond(t *testing.
 				DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true,
 			})
 			require.NoError(t, err)
+			created.SkipURLCheck()
 			startTime, replicas := time.Now(), created.replicas
 			transport := silenceTimes{"127.0.0.1:1": startTime, "127.0.0.1:2": startTime.Add(offset)}
 			replicas.httpClient.Transport, replicas.silence.httpClient.Transport = transport, transport
@@ -103,6 +105,7 @@ func measureElectionDelay(t *testing.T, firstIndex int, electionDelay time.Durat
 		}
 		created, err := New(Config{ReplicaURLs: urls, DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true})
 		require.NoError(t, err)
+		created.SkipURLCheck()
 		startTime, replicas := time.Now(), created.replicas
 		transport := electingCluster{
 			silenceTimes{"127.0.0.1:2": startTime, "127.0.0.1:4": startTime}, startTime.Add(750 * time.Millisecond), startTime.Add(electionDelay),
@@ -139,6 +142,7 @@ func TestKnownIssueThreeHostsThatFailInTurnDelayACall(t *testing.T) {
 		}
 		created, err := New(Config{ReplicaURLs: urls, DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true})
 		require.NoError(t, err)
+		created.SkipURLCheck()
 		startTime, replicas := time.Now(), created.replicas
 		transport := silenceTimes{
 			"127.0.0.1:1": startTime, "127.0.0.1:2": startTime.Add(400 * time.Millisecond), "127.0.0.1:3": startTime.Add(800 * time.Millisecond),
@@ -175,6 +179,7 @@ func TestCallReachesADistantMajorityPastANearReplicaWithoutQuorum(t *testing.T) 
 			}
 			created, err := New(Config{ReplicaURLs: urls, DialContext: new(net.Dialer).DialContext, StartsAtFirstReplica: true})
 			require.NoError(t, err)
+			created.SkipURLCheck()
 			created.replicas.httpClient.Transport, created.replicas.silence.httpClient.Transport = distantMajority{roundTripTime}, distantMajority{roundTripTime}
 			startTime := time.Now()
 			_, err = created.GetClaim(t.Context(), &bcrv1.GetClaimRequest{})
@@ -189,6 +194,7 @@ func TestAttemptOnAReplicaThatAnsweredLateIsMonitoredAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		created, err := New(Config{ReplicaURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, DialContext: new(net.Dialer).DialContext})
 		require.NoError(t, err)
+		created.SkipURLCheck()
 		silence := &created.replicas.silence
 		silence.httpClient.Transport = silenceTimes{"127.0.0.1:1": time.Now()}
 		silence.silentAt[0].Store(new(time.Now()))

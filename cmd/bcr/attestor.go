@@ -19,6 +19,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/evm"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/internal/urllist"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -66,6 +67,7 @@ func (f *attestorFlags) runAttestor(command *cobra.Command, _ []string) error {
 	metrics := httpserver.NewMetrics()
 	opened.RegisterMetrics(metrics)
 	mux := httpserver.NewMux(metrics, opened.CheckReady)
+	urllist.RegisterID(mux, descriptor.Source.ID)
 	mux.Handle(attestor.NewHandler(opened.Signer()))
 	slog.Info("attesting", "source_id", descriptor.Source.ID, "address", listener.Addr())
 	group, ctx := errgroup.WithContext(command.Context())

@@ -62,6 +62,11 @@ func (f *clusterFlags) fetchClusterStatus(ctx context.Context) (*cliv1.ClusterSt
 		_, err = f.loadGenesis()
 		return nil, err
 	}
+	checkCtx, cancelCheck := context.WithTimeout(ctx, replicaStatusTimeout)
+	defer cancelCheck()
+	if err := client.CheckReplicaURLs(checkCtx, config); err != nil {
+		return nil, err
+	}
 	httpClient, err := f.newHTTPClient()
 	if err != nil {
 		return nil, err

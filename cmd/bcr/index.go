@@ -68,7 +68,7 @@ func newIndexCommand() *cobra.Command {
 
 // visitParts calls visit for each part of the directory in turn, and prints the results.
 func (f *indexFlags) visitParts(command *cobra.Command, visit func(context.Context, *remote.Upstream, index.Part) (index.Coverage, error)) error {
-	upstream, err := f.newUpstream()
+	upstream, err := f.newUpstream(command.Context())
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (f *indexFlags) serveIndex(command *cobra.Command, _ []string) error {
 		}
 		return f.serveReaders(command.Context(), readers)
 	}
-	upstream, err := f.newUpstream()
+	upstream, err := f.newUpstream(command.Context())
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,10 @@ func (f *indexFlags) openWriter(ctx context.Context, upstream *remote.Upstream, 
 }
 
 // newUpstream trusts the registry's current attestors, or those of the descriptor if no registry is named.
-func (f *indexFlags) newUpstream() (*remote.Upstream, error) {
+func (f *indexFlags) newUpstream(ctx context.Context) (*remote.Upstream, error) {
+	if err := f.connection.checkURLLists(ctx, nil, nil); err != nil {
+		return nil, err
+	}
 	sources, err := f.connection.newSource()
 	if err != nil {
 		return nil, err

@@ -57,6 +57,9 @@ func (f *keeperFlags) runKeeper(ctx context.Context) (err error) {
 	if config.Sources, err = f.newSources(); err != nil {
 		return err
 	}
+	if err := f.checkURLLists(ctx, []string{f.indexLocation}, nil); err != nil {
+		return err
+	}
 	clientConfig, err := f.getClientConfig()
 	if err != nil {
 		return err

@@ -217,6 +217,9 @@ func (f *sourceServeFlags) serveSource(command *cobra.Command, dataDirectory str
 	if err != nil {
 		return err
 	}
+	if err := f.connection.checkURLLists(command.Context(), nil, f.attestorURLs); err != nil {
+		return err
+	}
 	listener, err := httpserver.Listen(f.listener)
 	if err != nil {
 		return err

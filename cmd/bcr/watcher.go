@@ -47,6 +47,9 @@ func newWatcherCommand() *cobra.Command {
 			if config.Identities, err = loadWatcherIdentities(payees, keyPaths); err != nil {
 				return err
 			}
+			if err := connection.checkURLLists(command.Context(), config.IndexLocations, nil); err != nil {
+				return err
+			}
 			return watcher.RunHost(command.Context(), config)
 		},
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/rand"
@@ -75,7 +76,7 @@ func startCluster(t testing.TB, nodeArgs ...string) *testCluster {
 	cluster := &testCluster{Cluster: processes, t: t}
 	t.Cleanup(cluster.stopCluster)
 
-	cluster.client, err = client.New(client.Config{ReplicaURLs: processes.ListClientURLs(), RetryTimeout: waitTimeout})
+	cluster.client, err = client.New(client.Config{ReplicaURLs: processes.ListClientURLs(), RegistryID: processes.Genesis.RegistryID, RetryTimeout: waitTimeout})
 	require.NoError(t, err)
 	t.Cleanup(cluster.client.Close)
 	cluster.key = devnettest.LoadFundedKey(t, processes)
@@ -119,6 +120,7 @@ func newHTTP2Client(t testing.TB, url string, transport *http.Transport, options
 }
 
 func (c *testCluster) newClient(config client.Config) *client.Client {
+	config.RegistryID = cmp.Or(config.RegistryID, c.Genesis.RegistryID)
 	created, err := client.New(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(created.Close)

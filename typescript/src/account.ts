@@ -62,7 +62,7 @@ export interface SubmitOptions extends RetryOptions {
 
 /** Returns a client of the sources at urls. The default attemptTimeoutMs is 30 s, to prove a long history. */
 export function createSource(urls: readonly string[], options?: FailoverOptions): Source {
-  const source = createClient(SourceService, new FailoverTransport(urls, { attemptTimeoutMs: 30_000, ...options }));
+  const source = createClient(SourceService, new FailoverTransport("source", urls, { attemptTimeoutMs: 30_000, ...options }));
   if (urls.length === 1) return source;
   return { ...source, fallbacks: urls.map((url) => createSource([url], { ...options, retryTimeoutMs: 0 })) };
 }

@@ -29,7 +29,7 @@ export class Client {
   readonly #transport: FailoverTransport;
 
   constructor(options: ClientOptions) {
-    this.#transport = new FailoverTransport(options.replicaUrls, options);
+    this.#transport = new FailoverTransport("replica", options.replicaUrls, options);
     this.registry = createClient(RegistryService, this.#transport);
     if (options.gatewayUrls?.length) {
       this.registry.submitClaim = routeThroughGateways(options.gatewayUrls, options, this.registry.submitClaim);

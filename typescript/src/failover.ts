@@ -1,6 +1,7 @@
 import type { DescMessage, DescMethodStreaming, DescMethodUnary, MessageInitShape } from "@bufbuild/protobuf";
 import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError, type Transport, type UnaryResponse } from "@connectrpc/connect";
+import { Binder, type ServerRole } from "./binder.js";
 import { convertError, getWriteOutcome, ProxyRefusal, RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
@@ -32,22 +33,36 @@ export interface FailoverOptions {
    */
   retryTimeoutMs?: number;
   fetch?: typeof fetch;
-  /** A replica of another registry refuses every call with Reason.WRONG_REGISTRY, except those for its status. */
+  /**
+   * A replica of another registry refuses every call with Reason.WRONG_REGISTRY, except those for its status. Every call fails so
+   * if two URLs serve different registries or epochs. Without registryId, calls also fail with Reason.UNAVAILABLE until each URL
+   * has answered once, or is the client URL of a member according to one that has.
+   */
   registryId?: string;
 }
 
 /** A Connect transport that spreads concurrent calls over several servers, and resends a unary call to another after a failure. */
 export class FailoverTransport implements Transport {
   readonly #servers: ServerSet;
+  readonly #binder: Binder;
   readonly #uploads = new UploadQueue();
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
 
-  constructor(urls: readonly string[], { attemptTimeoutMs = 3000, retryTimeoutMs = 15_000, fetch, registryId }: FailoverOptions) {
+  constructor(
+    role: ServerRole,
+    urls: readonly string[],
+    { attemptTimeoutMs = 3000, retryTimeoutMs = 15_000, fetch, registryId }: FailoverOptions,
+  ) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
       throw new RegistryError(Reason.INVALID_ARGUMENT, `expected one or more http or https URLs, got ${JSON.stringify(urls)}`);
     }
     this.#servers = new ServerSet(urls, fetch, registryId);
+    this.#binder = new Binder(this.#servers, role, {
+      urls,
+      retryTimeoutMs,
+      silenceTimeoutMs: Math.max(attemptTimeoutMs, retryTimeoutMs),
+    });
     this.#attemptTimeoutMs = attemptTimeoutMs;
     this.#retryTimeoutMs = retryTimeoutMs;
   }
@@ -128,12 +143,14 @@ export class FailoverTransport implements Transport {
     // Only its own replica may be cut off from the attestors, so the rest of the round looks for a better response.
     let unconfirmed: UnaryResponse<Input, Output> | undefined;
     let lackedQuorum = false;
+    await this.#binder.waitForBinding(signal, callTimeoutMs);
     const attempts = this.#iterateAttempts(probeDelayMs + uploadMs, signal, () => lackedQuorum && !unconfirmed);
     for await (const { server, attempt, isAvoided, endsRound } of attempts) {
       if (unconfirmed && isAvoided) break;
       hasTriedEnough ||= endsRound;
       // After any other failure the attempt keeps its timeout, so that a slow refusal does not become an unknown outcome.
       const deadline = isBounded && hasTimedOut ? Math.min(callDeadline, retryDeadline) : callDeadline;
+      const sentEpoch = this.#servers.epoch;
       try {
         if (!refusingServers.has(server)) {
           const attemptTimeoutMs = Math.max(Math.ceil(Math.min(timeoutMs, deadline - performance.now())), 1);
@@ -150,7 +167,8 @@ export class FailoverTransport implements Transport {
         }
       } catch (error) {
         signal?.throwIfAborted();
-        const { failure, isRefusal } = convertError(error, server.url);
+        const { failure: reported, isRefusal } = convertError(error, server.url);
+        const failure = await this.#binder.reviewFailure(reported, sentEpoch);
         mayBeApplied ||= isWrite && !isRefusal;
         if (!failure.retryable && (failure instanceof ProxyRefusal || method.parent === SourceService))
           refusingServers.add(server);
@@ -199,13 +217,14 @@ export class FailoverTransport implements Transport {
   }
 
   /** Opens a stream on the current server, without failover. */
-  stream<Input extends DescMessage, Output extends DescMessage>(
+  async stream<Input extends DescMessage, Output extends DescMessage>(
     method: DescMethodStreaming<Input, Output>,
     signal: AbortSignal | undefined,
     timeoutMs: number | undefined,
     header: HeadersInit | undefined,
     input: AsyncIterable<MessageInitShape<Input>>,
   ) {
+    await this.#binder.waitForBinding(signal, timeoutMs);
     return this.#servers.current.transport.stream(method, signal, timeoutMs, header, input);
   }
 
@@ -220,6 +239,7 @@ export class FailoverTransport implements Transport {
     isProgress: (response: Response) => boolean,
     requestBytes: number,
   ): AsyncGenerator<{ response: Response; switchServer(): void }> {
+    await this.#binder.waitForBinding(signal);
     let timeoutMs = this.#attemptTimeoutMs;
     let stalledMs = 0;
     let waitStart = performance.now();
@@ -238,6 +258,8 @@ export class FailoverTransport implements Transport {
     };
     try {
       for await (const { server, attempt, triedServers } of this.#iterateAttempts(streamProbeDelayMs, signal)) {
+        await this.#binder.waitForBinding(signal); // Another call may have found that the URLs no longer agree.
+        const sentEpoch = this.#servers.epoch;
         let isOpened = false;
         let hasTimedOut = false;
         const expireAttempt = () => {
@@ -270,7 +292,7 @@ export class FailoverTransport implements Transport {
           if (!isSwitching) throw new Error("the stream ended");
         } catch (error) {
           signal?.throwIfAborted();
-          const { failure } = convertError(error, server.url);
+          const failure = await this.#binder.reviewFailure(convertError(error, server.url).failure, sentEpoch);
           endUpload(false, false);
           if (!(failure.retryable || failure instanceof ProxyRefusal) || stalledMs >= this.#retryTimeoutMs) throw failure;
           onRetry?.(failure);

@@ -15,7 +15,7 @@ export function routeThroughGateways(
   options: FailoverOptions,
   submitToReplicas: SubmitClaim,
 ): SubmitClaim {
-  const gateways = createClient(RegistryService, new FailoverTransport(urls, { ...options, retryTimeoutMs: 0 }));
+  const gateways = createClient(RegistryService, new FailoverTransport("gateway", urls, { ...options, retryTimeoutMs: 0 }));
   let bypassDeadline = 0;
   return async (request, callOptions) => {
     const startTime = performance.now();

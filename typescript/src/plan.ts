@@ -137,8 +137,8 @@ export async function prepareWithFallbacks(
     } catch (error) {
       if (!(error instanceof RegistryError)) throw error;
       firstFailure ??= error;
-      // A retryable failure follows the transport's own failover.
-      if (firstFailure.retryable) break;
+      // A retryable failure follows the transport's own failover, and WRONG_SOURCE its check of the URLs.
+      if (firstFailure.retryable || firstFailure.reason === Reason.WRONG_SOURCE) break;
     }
   }
   throw firstFailure;

@@ -1,6 +1,7 @@
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { isProxyRefusal, ProxyRefusal } from "./errors.js";
+import { trimSlash } from "./url-list.js";
 
 /** How long calls avoid a server after it has failed. It then gets one call for each such period until it answers. */
 const failurePenaltyMs = 2000;
@@ -29,15 +30,17 @@ export interface Server {
 /** Selects the server of each attempt, and tells a silent server from one that is working on a slow request. */
 export class ServerSet {
   readonly #servers: Server[];
-  readonly #fetch: typeof fetch;
-  readonly #registryId?: string;
+  readonly fetch: typeof fetch;
+  /** What each request names. A Binder sets them. */
+  registryId?: string;
+  epoch?: bigint;
   /** The server that wins a tie, so that sequential calls stay with it. */
   current: Server;
 
   constructor(urls: readonly string[], customFetch?: typeof fetch, registryId?: string) {
-    this.#registryId = registryId;
+    this.registryId = registryId;
     // Neither mode follows a redirect, but under Connect's "error", Node.js ignores an abort after a garbage collection.
-    this.#fetch = (input, init) =>
+    this.fetch = (input, init) =>
       (customFetch ?? fetch)(input, init?.redirect === "error" ? { ...init, redirect: "manual" } : init);
     this.#servers = urls.map((url) => ({
       url,
@@ -52,14 +55,20 @@ export class ServerSet {
 
   /** Returns a transport to url, which passes the size of each received part of a successful response to onData. */
   createTransport(url: string, onData?: (byteCount: number) => void): Transport {
-    const setRegistryId: Interceptor = (next) => (request) => {
-      if (this.#registryId) request.header.set("Bcr-Registry-Id", this.#registryId);
+    const setIdentity: Interceptor = (next) => (request) => {
+      if (this.registryId) request.header.set("Bcr-Registry-Id", this.registryId);
+      if (this.epoch) request.header.set("Bcr-Registry-Epoch", String(this.epoch));
       return next(request);
     };
+    return this.createUnboundTransport(url, [setIdentity], onData);
+  }
+
+  /** Returns a transport whose requests name no registry, unless interceptors do. */
+  createUnboundTransport(url: string, interceptors: Interceptor[] = [], onData?: (byteCount: number) => void): Transport {
     return createConnectTransport({
       baseUrl: url,
       useBinaryFormat: true,
-      interceptors: [setRegistryId],
+      interceptors,
       fetch: async (input, init) => {
         const response = await this.#fetchFromApi(url, input, init);
         return onData ? reportDownload(response, onData) : response;
@@ -68,7 +77,7 @@ export class ServerSet {
   }
 
   async #fetchFromApi(serverUrl: string, input: RequestInfo | URL, init?: RequestInit): Promise<Response> {
-    const response = await this.#fetch(input, init);
+    const response = await this.fetch(input, init);
     if (!isProxyRefusal(response)) return response;
     response.body?.cancel().catch(() => {});
     throw new ProxyRefusal(serverUrl, response.status);
@@ -152,7 +161,7 @@ export class ServerSet {
 
   async #sendProbe(server: Server): Promise<void> {
     const signal = AbortSignal.timeout(maxProbeDurationMs);
-    await this.#fetch(`${server.url.replace(/\/$/, "")}/readyz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+    await this.fetch(`${trimSlash(server.url)}/readyz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
     server.heardAt = performance.now();
   }
 }

@@ -13,6 +13,7 @@ import {
   StreamVerdictsResponseSchema,
   VerdictReason,
 } from "@wuyan-lending/bcr";
+import { answerUrlChecks, createCheckedClient } from "./checked-client.js";
 import { installSimulatedTime } from "./simulated-time.js";
 
 beforeEach(installSimulatedTime);
@@ -32,7 +33,7 @@ function createScriptedClient(...answers) {
   const fetch = async (url, request) =>
     url.endsWith("/readyz") ? sendSuccess() : answers[hosts.push(new URL(url).host) - 1](request);
   const replicaUrls = ["http://a.invalid", "http://b.invalid", "http://c.invalid"];
-  return { registry: new Client({ replicaUrls, fetch, attemptTimeoutMs: 500, retryTimeoutMs: 0 }).registry, hosts };
+  return { registry: createCheckedClient({ replicaUrls, fetch, attemptTimeoutMs: 500, retryTimeoutMs: 0 }).registry, hosts };
 }
 
 test("the client fails over, and stays with the replica that answers", async () => {
@@ -93,7 +94,7 @@ test("a call to silent replicas starts no attempt after the retry timeout", asyn
     if (!url.endsWith("/readyz")) attemptCount++;
     return withholdResponse(request);
   };
-  const { registry } = new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 100, retryTimeoutMs: 500 });
+  const { registry } = createCheckedClient({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 100, retryTimeoutMs: 500 });
   await assert.rejects(registry.getRegistry({}), { reason: Reason.UNAVAILABLE });
   assert.ok(attemptCount <= 4, `${attemptCount} attempts`);
 });
@@ -112,7 +113,7 @@ for (const [name, firstAnswer] of Object.entries({
   test(`a call moves to the next source after a ${name}`, async () => {
     const answers = [firstAnswer, sendSuccess];
     const fetch = async (url, request) => (url.endsWith("/readyz") ? sendSuccess() : answers.shift()(request));
-    await createSource(sevenUrls, { fetch, attemptTimeoutMs: 500, retryTimeoutMs: 250 }).prepareClaim({});
+    await createSource(sevenUrls, { fetch: answerUrlChecks(fetch), attemptTimeoutMs: 500, retryTimeoutMs: 250 }).prepareClaim({});
     assert.equal(answers.length, 0);
   });
 }
@@ -142,7 +143,7 @@ test("a call ends if the response of the only source is lost", async () => {
 
 test("a claim that a gateway's proxy refuses goes to the replicas", async () => {
   const fetch = async (url) => (url.startsWith("http://gateway") ? tooLarge() : sendSuccess());
-  await new Client({ replicaUrls: sevenUrls, gatewayUrls: ["http://gateway.invalid"], fetch }).registry.submitClaim({});
+  await createCheckedClient({ replicaUrls: sevenUrls, gatewayUrls: ["http://gateway.invalid"], fetch }).registry.submitClaim({});
 });
 
 test("concurrent calls go to the replicas with the fewest calls in flight", async () => {
@@ -157,7 +158,7 @@ test("a call skips every silent replica without a timeout", async () => {
     if (!url.endsWith("/readyz")) calledUrls.push(url);
     return url.startsWith(workingUrl) ? sendSuccess() : withholdResponse(request);
   };
-  const client = new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 3_600_000 });
+  const client = createCheckedClient({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 3_600_000 });
   const workingUrl = sevenUrls.at(sevenUrls.indexOf(client.currentUrl) - 1);
   await client.registry.getRegistry({});
   assert.equal(calledUrls.length, 2);
@@ -175,7 +176,7 @@ test("a call after NO_QUORUM waits for silent replicas only once", async () => {
       if (!isProbe) silentCallCount++;
       return withholdResponse(request);
     };
-    const client = new Client({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 });
+    const client = createCheckedClient({ replicaUrls: sevenUrls, fetch, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 });
     const firstSilentIndex = sevenUrls.indexOf(client.currentUrl) + offset;
     const silentUrls = [0, 1, 2].map((index) => sevenUrls[(firstSilentIndex + index) % sevenUrls.length]);
     await client.registry.getRegistry({});
@@ -190,7 +191,7 @@ test("a call reaches a distant majority past a near replica without a quorum", a
       await sleep(roundTripMs, undefined, { signal });
       return sendSuccess();
     };
-    return new Client({ replicaUrls: sevenUrls.slice(0, 3), fetch, retryTimeoutMs: 10_000 }).registry.getRegistry({});
+    return createCheckedClient({ replicaUrls: sevenUrls.slice(0, 3), fetch, retryTimeoutMs: 10_000 }).registry.getRegistry({});
   };
   await Promise.all(Array.from({ length: 17 }, (_, index) => callRegistry(400 + 50 * index)));
 });
@@ -209,7 +210,7 @@ test("an unconfirmed verdict is read from the other replicas", async () => {
 });
 
 test("followVerdicts fails once no replica has answered for the retry timeout", async () => {
-  const client = new Client({ replicaUrls: sevenUrls, fetch: resetConnection, retryTimeoutMs: 300 });
+  const client = createCheckedClient({ replicaUrls: sevenUrls, fetch: resetConnection, retryTimeoutMs: 300 });
   const following = client.followVerdicts([`0x${"1".repeat(40)}`], { nowTimestamp: 0n }, { onChange() {} });
   await assert.rejects(following, { reason: Reason.UNAVAILABLE });
 });
@@ -225,7 +226,7 @@ test("followVerdicts reports an unconfirmed verdict only after it has tried ever
     });
   };
   const onChange = () => Promise.reject(new Error(`reported after ${urls.size} replicas`));
-  const client = new Client({ replicaUrls: sevenUrls, fetch });
+  const client = createCheckedClient({ replicaUrls: sevenUrls, fetch });
   await assert.rejects(client.followVerdicts([`0x${"1".repeat(40)}`], { nowTimestamp: 0n }, { onChange }), /after 7 replicas/);
 });
 
@@ -263,3 +264,10 @@ for (const status of [404, 403, 413]) {
     assert.equal(attemptCount, 2);
   });
 }
+
+test("the attempt timeout grows until a slow call succeeds", async () => {
+  let attemptCount = 0;
+  const fetch = (_, { signal }) => sleep(4000, attemptCount++, { signal }).then(sendSuccess);
+  await new Client({ replicaUrls: ["http://a.invalid"], fetch }).registry.getSupply({});
+  assert.equal(attemptCount, 2);
+});

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { beforeEach, test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
-import { CertificateService, Client, getBuiltinPolicy, Reason, RegistryService } from "@wuyan-lending/bcr";
+import { CertificateService, getBuiltinPolicy, Reason, RegistryService } from "@wuyan-lending/bcr";
+import { createCheckedClient } from "./checked-client.js";
 import { installSimulatedTime } from "./simulated-time.js";
 
 beforeEach(installSimulatedTime);
@@ -14,7 +15,7 @@ const verdicts = wallets.map((wallet) => ({ wallet: wallet.toLowerCase() }));
 function createScriptedClient(...bodies) {
   const fetch = async (url) =>
     new Response(url.endsWith("/readyz") ? "" : bodies.shift(), { headers: { "Content-Type": "application/proto" } });
-  return new Client({ replicaUrls: ["http://a.invalid", "http://b.invalid"], fetch, retryTimeoutMs: 0 });
+  return createCheckedClient({ replicaUrls: ["http://a.invalid", "http://b.invalid"], fetch, retryTimeoutMs: 0 });
 }
 
 /** Returns the proper prefixes of body that end at a field boundary, from the empty one on. */

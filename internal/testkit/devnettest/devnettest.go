@@ -74,7 +74,7 @@ func ListClientVariables(cluster *devnet.Cluster) []string {
 // NewClient returns a client of cluster that is closed when the test ends.
 func NewClient(t testing.TB, cluster *devnet.Cluster) *client.Client {
 	t.Helper()
-	registry, err := client.New(client.Config{ReplicaURLs: cluster.ListClientURLs()})
+	registry, err := client.New(client.Config{ReplicaURLs: cluster.ListClientURLs(), RegistryID: cluster.Genesis.RegistryID})
 	require.NoError(t, err)
 	t.Cleanup(registry.Close)
 	return registry

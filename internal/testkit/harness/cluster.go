@@ -73,7 +73,7 @@ func (c *cluster) connectClients() error {
 	if err != nil {
 		return err
 	}
-	if c.Cluster, err = load.Connect(c.replicaURLs, c.sourceURL, c.genesis.CACertificate); err == nil {
+	if c.Cluster, err = load.Connect(c.replicaURLs, c.sourceURL, c.genesis); err == nil {
 		c.funder, err = client.NewAccount(c.Registry, key), c.UseGateways(c.gatewayURLs)
 	}
 	return err

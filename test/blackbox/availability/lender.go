@@ -168,7 +168,7 @@ func (l *lender) runSessions(ctx context.Context) error {
 func (l *lender) runSession(ctx context.Context) error {
 	urls := l.registry.ListClientURLs()
 	registry, err := client.New(client.Config{
-		ReplicaURLs: slices.Concat(urls[l.index:], urls[:l.index]), StartsAtFirstReplica: true, CACertificate: l.registry.CACertificate,
+		ReplicaURLs: slices.Concat(urls[l.index:], urls[:l.index]), StartsAtFirstReplica: true, CACertificate: l.registry.CACertificate, RegistryID: l.registry.RegistryID,
 	})
 	if err != nil {
 		return err

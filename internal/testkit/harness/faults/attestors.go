@@ -21,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
 	"github.com/wuyan-lending/bcr/internal/source/headerlog"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
+	"github.com/wuyan-lending/bcr/internal/urllist"
 )
 
 const (
@@ -101,7 +102,7 @@ func startAttestor(sourceDirectory, keyPath string) (*faultyAttestor, error) {
 	started := new(faultyAttestor)
 	ctx, cancel := context.WithCancel(context.Background())
 	var follower sync.WaitGroup
-	// The source stores the chain's definition, with the run's extra events, before its first request.
+	// The source stores the chain's definition, with the run's extra events, before its first RPC.
 	startFollowing := sync.OnceValue(func() error {
 		chain, err := simulated.Load(sourceDirectory)
 		if err == nil {
@@ -109,8 +110,10 @@ func startAttestor(sourceDirectory, keyPath string) (*faultyAttestor, error) {
 		}
 		return err
 	})
-	_, handler := attestor.NewHandler(opened.Signer())
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	path, handler := attestor.NewHandler(opened.Signer())
+	mux := http.NewServeMux()
+	urllist.RegisterID(mux, descriptor.Source.ID)
+	mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) {
 		switch err := startFollowing(); {
 		case err != nil:
 			http.Error(response, err.Error(), http.StatusInternalServerError)
@@ -122,7 +125,8 @@ func startAttestor(sourceDirectory, keyPath string) (*faultyAttestor, error) {
 		default:
 			handler.ServeHTTP(response, request)
 		}
-	}))
+	})
+	server := httptest.NewServer(mux)
 	started.url, started.stop = server.URL, func() {
 		server.Close()
 		cancel()

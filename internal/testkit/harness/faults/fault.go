@@ -78,7 +78,7 @@ func (f *fault) recordStart() (recordEnd func()) {
 }
 
 func (f *fault) createClient() (*client.Client, error) {
-	return client.New(client.Config{ReplicaURLs: f.cluster.Genesis.ListClientURLs(), RetryTimeout: recoveryTimeout})
+	return client.New(client.Config{ReplicaURLs: f.cluster.Genesis.ListClientURLs(), RegistryID: f.cluster.Genesis.RegistryID, RetryTimeout: recoveryTimeout})
 }
 
 // conditionsEditor changes the conditions of one replica.

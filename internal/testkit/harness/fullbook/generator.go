@@ -71,7 +71,7 @@ type generator struct {
 // Generate seals the claims of one part of book, and reads their verdicts. It checks nothing. An error means that the load could
 // not start: if ctx ends later, or the workload's duration passes, the result shows what is missing.
 func Generate(ctx context.Context, book *Book, config *workload.Workload, target Target, options Options) (*Result, error) {
-	cluster, err := load.Connect(target.ReplicaURLs, "", target.Genesis.CACertificate)
+	cluster, err := load.Connect(target.ReplicaURLs, "", target.Genesis)
 	if err != nil {
 		return nil, err
 	}

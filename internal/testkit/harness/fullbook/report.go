@@ -87,7 +87,7 @@ func BuildReport(ctx context.Context, book *Book, config *workload.Workload, tar
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := load.Connect(target.ReplicaURLs, "", target.Genesis.CACertificate)
+	cluster, err := load.Connect(target.ReplicaURLs, "", target.Genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -25,7 +26,7 @@ func startDriver(t *testing.T, retryTimeout time.Duration, handler http.HandlerF
 	server := httptest.NewTLSServer(handler)
 	t.Cleanup(server.Close)
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
-	cluster, err := Connect([]string{server.URL}, "", string(certificate))
+	cluster, err := Connect([]string{server.URL}, "", &genesis.Genesis{CACertificate: string(certificate)})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	driver := &Driver{
