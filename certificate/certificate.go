@@ -40,10 +40,12 @@ func (p Policy) Hash() common.Hash {
 
 // Verdict has the signed fields of a verdict. An absent height is 0.
 type Verdict struct {
-	Wallet                   common.Address
-	Kind                     bcrv1.VerdictKind
+	Wallet common.Address
+	Kind   bcrv1.VerdictKind
+	// For EVENTS_FOUND, FinalHeight is the height of the event.
 	FinalHeight, SweptHeight uint64
-	// SweptTimestamp is that of the block at SweptHeight, in Unix seconds.
+	// SweptTimestamp is the time as of which the verdict holds, in Unix seconds: that of the block at SweptHeight for CLEAN, and
+	// otherwise that of the replicas' read. It is 0 if the verdict is undated.
 	SweptTimestamp uint64
 }
 

@@ -92,6 +92,21 @@ func VerdictFromProto(message verdictMessage) (Verdict, error) {
 	return Verdict{wallet, message.GetKind(), message.GetFinalHeight(), message.GetSweptHeight(), message.GetSweptTimestamp()}, err
 }
 
+// DateVerdicts returns the signed form of messages that were read at readTimestamp. With 0, it is that of an undated book.
+func DateVerdicts(messages []*bcrv1.Verdict, readTimestamp uint64) ([]Verdict, error) {
+	verdicts, err := VerdictsFromProto(messages)
+	for i := range verdicts {
+		verdict := &verdicts[i]
+		if readTimestamp != 0 && verdict.Kind != bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+			verdict.SweptTimestamp = readTimestamp
+		}
+		if readTimestamp != 0 && verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND {
+			verdict.FinalHeight = messages[i].GetEvent().GetPosition().GetHeight()
+		}
+	}
+	return verdicts, err
+}
+
 // VerdictsFromProto applies VerdictFromProto to each message.
 func VerdictsFromProto[Message verdictMessage](messages []Message) (verdicts []Verdict, err error) {
 	verdicts = make([]Verdict, len(messages))

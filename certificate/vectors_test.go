@@ -158,6 +158,18 @@ var vectorCases = []struct {
 		b.Verdict = &Verdict{Wallet: b.Verdict.Wallet, Kind: bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND}
 		b.signStatement()
 	}},
+	{"events found as of an earlier day", "NotClean", func(b *vectorBuilder) {
+		b.Verdict.Kind, b.required.NowTimestamp = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, sweptTimestamp+86_400
+		b.signStatement()
+	}},
+	{"events found in the future", "FromFuture", func(b *vectorBuilder) {
+		b.Verdict.Kind, b.required.NowTimestamp = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, sweptTimestamp-61
+		b.signStatement()
+	}},
+	{"unknown in the future", "FromFuture", func(b *vectorBuilder) {
+		b.Verdict.Kind, b.required.NowTimestamp = bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, sweptTimestamp-61
+		b.signStatement()
+	}},
 	{"forged kind", "InvalidSignatures", func(b *vectorBuilder) {
 		b.Verdict.Kind = bcrv1.VerdictKind_VERDICT_KIND_PENDING
 		b.signStatement()

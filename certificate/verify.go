@@ -24,11 +24,11 @@ var (
 	ErrSignatures = errors.New("signatures are invalid")
 	ErrWallet     = errors.New("certificate is not about this wallet")
 	ErrProof      = errors.New("verdict is not in the signed book")
-	// ErrNotClean means that the certificate is authentic and its verdict is not CLEAN. The age of such a verdict is not checked.
-	ErrNotClean = errors.New("certified verdict is not CLEAN")
-	ErrExpired  = errors.New("certificate has expired")
-	// ErrFromFuture means that the swept block is dated over 60 s after Requirements.Now, so its age proves nothing.
+	// ErrFromFuture means that a verdict of any kind is dated over 60 s after Requirements.Now.
 	ErrFromFuture = errors.New("certificate is from the future")
+	ErrExpired    = errors.New("certificate has expired")
+	// ErrNotClean means that the certificate is authentic and its verdict is not CLEAN. Such a verdict does not expire.
+	ErrNotClean = errors.New("certified verdict is not CLEAN")
 )
 
 // Requirements is what the consumer of a certificate trusts and accepts. Never take a value from the certificate itself.
@@ -52,7 +52,7 @@ type Requirements struct {
 func (c *Certificate) Verify(required Requirements, wallet common.Address) error {
 	var sweptTimestamp uint64
 	if c.Verdict != nil {
-		sweptTimestamp = c.Verdict.SweptTimestamp
+		sweptTimestamp = c.Verdict.getMinSigningTimestamp()
 	}
 	if err := c.verifyStatement(required, sweptTimestamp); err != nil {
 		return err
@@ -62,18 +62,28 @@ func (c *Certificate) Verify(required Requirements, wallet common.Address) error
 		return fmt.Errorf("%w: expected %s", ErrWallet, wallet)
 	case c.IsBook() && computeProofRoot(c.Verdict.HashLeaf(), c.Proof) != c.BookRoot, !c.IsBook() && len(c.Proof) > 0:
 		return fmt.Errorf("%w: the proof does not lead to root %s", ErrProof, c.BookRoot)
-	case c.Verdict.Kind != bcrv1.VerdictKind_VERDICT_KIND_CLEAN:
-		return fmt.Errorf("%w: it is %s", ErrNotClean, c.Verdict.Kind)
 	}
-	return required.checkAge(*c.Verdict)
+	if err := required.checkAge(*c.Verdict); err != nil || c.Verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+		return err
+	}
+	return fmt.Errorf("%w: it is %s", ErrNotClean, c.Verdict.Kind)
 }
 
-// VerifyBook returns nil only if verdicts are exactly the book that c certifies under required, and no CLEAN one has
-// expired or is from the future. The caller reads the kind of each.
+// getMinSigningTimestamp returns a time before which v cannot have been signed. The time of a read is from a replica's clock,
+// which may be ahead.
+func (v Verdict) getMinSigningTimestamp() uint64 {
+	if v.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
+		return v.SweptTimestamp
+	}
+	return v.SweptTimestamp - min(v.SweptTimestamp, ledger.GetMaxTimestamp(0))
+}
+
+// VerifyBook returns nil only if verdicts are exactly the book that c certifies under required, none is from the future,
+// and no CLEAN one has expired. The caller reads the kind of each.
 func (c *Certificate) VerifyBook(required Requirements, verdicts []Verdict) error {
 	var sweptTimestamp uint64
 	for _, verdict := range verdicts {
-		sweptTimestamp = max(sweptTimestamp, verdict.SweptTimestamp)
+		sweptTimestamp = max(sweptTimestamp, verdict.getMinSigningTimestamp())
 	}
 	if err := c.verifyStatement(required, sweptTimestamp); err != nil {
 		return err
@@ -126,12 +136,11 @@ func (r Requirements) checkAge(verdicts ...Verdict) error {
 	maxTimestamp := ledger.GetMaxTimestamp(uint64(max(r.Now.Unix(), 0)))
 	for _, verdict := range verdicts {
 		switch {
-		case verdict.Kind != bcrv1.VerdictKind_VERDICT_KIND_CLEAN:
-		case verdict.SweptTimestamp < minTimestamp:
+		case verdict.SweptTimestamp > maxTimestamp:
+			return fmt.Errorf("%w: the verdict on %s has the timestamp %d, expected at most %d", ErrFromFuture, verdict.Wallet, verdict.SweptTimestamp, maxTimestamp)
+		case verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN && verdict.SweptTimestamp < minTimestamp:
 			return fmt.Errorf("%w: the swept block of %s is from %s, more than %s before %s", ErrExpired, verdict.Wallet,
 				time.Unix(int64(verdict.SweptTimestamp), 0).UTC().Format(time.RFC3339), maxAge, r.Now.UTC().Format(time.RFC3339))
-		case verdict.SweptTimestamp > maxTimestamp:
-			return fmt.Errorf("%w: the swept block of %s has the timestamp %d, expected at most %d", ErrFromFuture, verdict.Wallet, verdict.SweptTimestamp, maxTimestamp)
 		}
 	}
 	return nil

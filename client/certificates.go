@@ -23,6 +23,9 @@ func (c *Client) NewCertificateService() bcrv1connect.CertificateServiceClient {
 // BookCertifier gets one certificate for a book of any size. Call CertifyBatch for each batch, concurrently if you like,
 // and then MergeBatches.
 type BookCertifier struct {
+	// VerifyBatch, unless nil, gets each batch's certificate and leaves before CertifyBatch returns them. Calls may be concurrent.
+	VerifyBatch func(*bcrv1.Certificate, []certificate.Verdict) error
+
 	service bcrv1connect.CertificateServiceClient
 	// subtrees has the leaf indexes of each batch, and batches its certificate.
 	subtrees [][]int
@@ -36,7 +39,9 @@ func (c *Client) NewBookCertifier(walletCount int) (*BookCertifier, error) {
 		return nil, errors.New("a certified book needs at least one valid wallet")
 	}
 	subtrees := certificate.ListSubtrees(walletCount, maxCertifiedBatch)
-	return &BookCertifier{c.NewCertificateService(), subtrees, make([]*bcrv1.Certificate, len(subtrees)), make([]certificate.Verdict, walletCount)}, nil
+	return &BookCertifier{
+		service: c.NewCertificateService(), subtrees: subtrees, batches: make([]*bcrv1.Certificate, len(subtrees)), leaves: make([]certificate.Verdict, walletCount),
+	}, nil
 }
 
 // ListBatchSizes returns the number of wallets in each batch.
@@ -49,17 +54,22 @@ func (b *BookCertifier) ListBatchSizes() (sizes []int) {
 
 // CertifyBatch sends request as the batch at batchIndex.
 func (b *BookCertifier) CertifyBatch(ctx context.Context, batchIndex int, request *bcrv1.CertifyBookRequest) (*bcrv1.CertifyBookResponse, error) {
-	response, err := b.service.CertifyBook(ctx, request)
+	response, err := b.service.CertifyBook(ctx, &bcrv1.CertifyBookRequest{Wallets: request.GetWallets(), Policy: request.GetPolicy(), Dated: true})
 	if err != nil {
 		return nil, err
 	}
 	if len(response.GetVerdicts()) != len(b.subtrees[batchIndex]) {
 		return nil, fmt.Errorf("batch %d has %d verdicts, expected %d", batchIndex, len(response.GetVerdicts()), len(b.subtrees[batchIndex]))
 	}
+	leaves, err := certificate.DateVerdicts(response.GetVerdicts(), response.GetReadTimestamp())
+	if err == nil && b.VerifyBatch != nil {
+		err = b.VerifyBatch(response.GetCertificate(), leaves)
+	}
+	if err != nil {
+		return nil, err
+	}
 	for i, leafIndex := range b.subtrees[batchIndex] {
-		if b.leaves[leafIndex], err = certificate.VerdictFromProto(response.GetVerdicts()[i]); err != nil {
-			return nil, err
-		}
+		b.leaves[leafIndex] = leaves[i]
 	}
 	b.batches[batchIndex] = response.GetCertificate()
 	return response, nil

@@ -30,6 +30,7 @@ abstract contract CertificateVerifier is Ownable {
         uint8 kind;
         uint64 finalHeight;
         uint64 sweptHeight;
+        // The time as of which the verdict holds: that of the swept block if it is CLEAN, and otherwise that of the read.
         uint64 sweptTimestamp;
     }
 
@@ -46,7 +47,7 @@ abstract contract CertificateVerifier is Ownable {
     }
 
     uint8 private constant CLEAN = 1;
-    /// @dev How far the swept block may be dated after the current one.
+    /// @dev How far a verdict may be dated after the current block.
     uint256 private constant MAX_CLOCK_SKEW_SECONDS = 60;
     bytes32 private constant DOMAIN_SEPARATOR =
         keccak256(abi.encode(keccak256("EIP712Domain(string name,string version)"), keccak256("bcr"), keccak256("1")));
@@ -131,9 +132,9 @@ abstract contract CertificateVerifier is Ownable {
             bytes32 leaf = keccak256(bytes.concat(keccak256(abi.encode(verdict))));
             require(MerkleProof.verifyCalldata(certificate.proof, certificate.bookRoot, leaf), InvalidProof());
         }
+        require(verdict.sweptTimestamp <= block.timestamp + MAX_CLOCK_SKEW_SECONDS, FromFuture());
         require(verdict.kind == CLEAN, NotClean());
         require(block.timestamp <= uint256(verdict.sweptTimestamp) + MAX_AGE_SECONDS, Expired());
-        require(verdict.sweptTimestamp <= block.timestamp + MAX_CLOCK_SKEW_SECONDS, FromFuture());
     }
 
     function _setSigners(SignerSet memory signerSet) private {

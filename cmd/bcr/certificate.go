@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,9 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/certificate"
-	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
-	"github.com/wuyan-lending/bcr/cmd/internal/display"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -46,14 +46,20 @@ func bindTrustFlags(command *cobra.Command) *trustFlags {
 	return f
 }
 
+func (f *connectionFlags) loadGenesisWithSigners() (*genesis.Genesis, error) {
+	initial, err := f.loadGenesis()
+	if err == nil && initial.Signers == nil {
+		return nil, fmt.Errorf("%s has no signers: ask the registry's operator for the current genesis file", f.genesisPath)
+	}
+	return initial, err
+}
+
 // loadRequirements returns the requirements with bare policy names resolved under policyDate.
 func (f *trustFlags) loadRequirements(command *cobra.Command, policyDate string) (required certificate.Requirements, _ error) {
-	initial, err := f.loadGenesis()
+	initial, err := f.loadGenesisWithSigners()
 	switch {
 	case err != nil:
 		return required, err
-	case initial.Signers == nil:
-		return required, fmt.Errorf("%s has no signers: ask the registry's operator for the current genesis file", f.genesisPath)
 	case f.maxCertificateAge < time.Second:
 		return required, fmt.Errorf("--max-certificate-age must be at least 1s, got %s", f.maxCertificateAge)
 	}
@@ -162,7 +168,7 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 	}
 	flags := bindTrustFlags(command)
 	wallet := command.Flags().String("wallet", "", "the `address` that the certificate must be about (default: every wallet in it)")
-	now := command.Flags().Time("at", time.Time{}, []string{time.RFC3339}, "check the age as of this RFC 3339 `time`, such as that of a past loan (default: now)")
+	now := command.Flags().Time("at", time.Time{}, []string{time.RFC3339}, "check the date and age as of this RFC 3339 `time`, such as that of a past loan (default: now)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		candidates, err := flags.listRequirements(command)
 		if err != nil {
@@ -177,15 +183,13 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 			return err
 		}
 		required.Now = *now
-		if signed.Verdict == nil {
-			err = signed.VerifyBook(required, leaves)
-		} else {
-			leaves, err = []certificate.Verdict{*signed.Verdict}, signed.Verify(required, signed.Verdict.Wallet)
+		if signed.Verdict != nil {
+			leaves = []certificate.Verdict{*signed.Verdict}
 		}
-		switch {
-		case errors.Is(err, certificate.ErrPolicy):
+		if err = verifyCertificate(signed, required, leaves); errors.Is(err, certificate.ErrPolicy) {
 			return fmt.Errorf("%w; --policy and its overrides must match what it states: %+v", err, signed.Policy)
-		case err != nil && !errors.Is(err, certificate.ErrNotClean):
+		}
+		if err = cmp.Or(err, checkEventsPrecede(*now, leaves)); err != nil {
 			return err
 		}
 		return printCertificateReport(command, signed, leaves)
@@ -193,32 +197,29 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 	return command
 }
 
-func printCertificateReport(command *cobra.Command, signed *certificate.Certificate, verdicts []certificate.Verdict) error {
-	report := &bcrv1.CertificateReport{RegistryEpoch: signed.RegistryEpoch, AttestorEpoch: signed.AttestorEpoch, VerdictCounts: map[string]uint64{}}
-	summary := book.Summary{}
-	for _, verdict := range verdicts {
-		summary[verdict.Kind]++
+// verifyCertificate fails unless signed is a valid certificate of exactly verdicts, which may be of any kind.
+func verifyCertificate(signed *certificate.Certificate, required certificate.Requirements, verdicts []certificate.Verdict) error {
+	if signed.Verdict == nil {
+		return signed.VerifyBook(required, verdicts)
 	}
-	for kind, count := range summary {
-		report.VerdictCounts[kind.String()] = uint64(count)
+	if !slices.Equal(verdicts, []certificate.Verdict{*signed.Verdict}) {
+		return fmt.Errorf("it signs the verdict %+v, expected %+v", *signed.Verdict, verdicts)
 	}
-	text := summary.String()
-	if verdict := signed.Verdict; verdict != nil {
-		report.Verdict, text = verdict.ToProto(), display.FormatVerdictKind(verdict.Kind)+" "+hexfield.FormatAddress(verdict.Wallet)
-		if verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN {
-			text += fmt.Sprintf(": final through height %d, swept through height %d (%s)",
-				verdict.FinalHeight, verdict.SweptHeight, time.Unix(int64(verdict.SweptTimestamp), 0).UTC().Format(time.RFC3339))
-		}
-	}
-	text += fmt.Sprintf("\nSigned by %d of %d replicas in registry epoch %d and attestor epoch %d",
-		len(signed.Signatures), len(signed.SignerSet.Signers), signed.RegistryEpoch, signed.AttestorEpoch)
-	if builtin, found := policy.Chain(signed.ChainID).FindVersion(signed.Policy.FilterHash); found {
-		text += "\nPolicy " + builtin.Version
-	}
-	if err := printResult(command, report, text); err != nil {
+	if err := signed.Verify(required, signed.Verdict.Wallet); !errors.Is(err, certificate.ErrNotClean) {
 		return err
 	}
-	return requireClean(summary.GetWorstKind())
+	return nil
+}
+
+// checkEventsPrecede refuses an EVENTS_FOUND that is dated after a nonzero checkTime. Unlike Certificate.Verify it allows no
+// clock skew, within which the event may not have happened yet.
+func checkEventsPrecede(checkTime time.Time, verdicts []certificate.Verdict) error {
+	for _, verdict := range verdicts {
+		if !checkTime.IsZero() && verdict.Kind == bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND && int64(verdict.SweptTimestamp) > checkTime.Unix() {
+			return fmt.Errorf("%w: the verdict on %s is as of %s, which is after --at", certificate.ErrFromFuture, verdict.Wallet, formatUnixTime(verdict.SweptTimestamp))
+		}
+	}
+	return nil
 }
 
 func newExtractCertificateCommand() *cobra.Command {

@@ -24,6 +24,7 @@ func init() { registerCommand(newVerdictCommand) }
 
 type verdictFlags struct {
 	requirementFlags
+	connection         *connectionFlags
 	wallet             string
 	walletsPath        string
 	columns            book.Columns
@@ -54,7 +55,8 @@ It exits 1 if no replica has answered for 15 s.`,
   bcr verdict --wallets book.csv --follow --cursor book.cursor --output changes.jsonl`,
 		Args: cobra.NoArgs,
 	}
-	command.RunE = bindClientFlags(command).withClient(flags.printVerdicts)
+	shared := bindClientFlags(command)
+	flags.connection, command.RunE = &shared.connectionFlags, shared.withClient(flags.printVerdicts)
 	flags.bindRequirement(command)
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "the wallet's `address`")
 	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets, or - for standard input")

@@ -2,15 +2,22 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/certificate"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // checkCertificatePath refuses an unusable --certificate before any verdict is requested.
@@ -26,6 +33,58 @@ func (f *verdictFlags) checkCertificatePath(command *cobra.Command) error {
 	return cliflag.CheckOutputPath(command, f.certificatePath)
 }
 
+// newCertificateCheck returns a function that fails unless its certificate signs exactly its verdicts, and bcr certificate verify
+// accepts it at some maximum age. Without a genesis file, it trusts the registry and signers that the certificate names.
+func (f *verdictFlags) newCertificateCheck(requested *bcrv1.Policy) (func(*bcrv1.Certificate, []certificate.Verdict) error, error) {
+	filter, err := claim.FilterFromProto(requested.GetFilter())
+	if err != nil {
+		return nil, err
+	}
+	certified, err := policy.ResolveCertified(requested, filter)
+	if err != nil {
+		return nil, err
+	}
+	var initial *genesis.Genesis
+	if f.connection.genesisPath != "" {
+		if initial, err = f.connection.loadGenesisWithSigners(); err != nil {
+			return nil, err
+		}
+	}
+	return func(message *bcrv1.Certificate, verdicts []certificate.Verdict) error {
+		signed, err := certificate.FromProto(message)
+		if err != nil {
+			return err
+		}
+		required := certificate.Requirements{RegistryID: signed.RegistryID, ChainID: signed.ChainID, SignerSet: signed.SignerSet, PolicyHash: certified.Hash()}
+		if initial != nil {
+			required = initial.BuildRequirements(certified)
+		}
+		required.MaxAge = math.MaxInt64
+		switch err = verifyCertificate(signed, required, verdicts); {
+		case initial != nil && (errors.Is(err, certificate.ErrSignerSet) || errors.Is(err, certificate.ErrSignatures)):
+			return fmt.Errorf("the registry's certificate does not verify against %s; after a restore or a rotation of the signers, "+
+				"ask the operator for the current genesis file: %w", f.connection.genesisPath, err)
+		case err != nil:
+			return fmt.Errorf("the registry's certificate does not verify: %w", err)
+		}
+		return nil
+	}, nil
+}
+
+// checkCertifiedVerdict fails unless the certificate of response verifies, and signs the verdict beside it.
+func (f *verdictFlags) checkCertifiedVerdict(requested *bcrv1.Policy, response *bcrv1.CertifyVerdictResponse) error {
+	check, err := f.newCertificateCheck(requested)
+	if err != nil {
+		return err
+	}
+	signedTimestamp := response.GetCertificate().GetVerdict().GetSweptTimestamp()
+	verdicts, err := certificate.DateVerdicts([]*bcrv1.Verdict{response.GetVerdict()}, signedTimestamp)
+	if err != nil {
+		return err
+	}
+	return check(response.GetCertificate(), verdicts)
+}
+
 // certifyBook is underwriter.WriteVerdicts, and writes the certificate of the same verdicts to --certificate.
 func (f *verdictFlags) certifyBook(
 	command *cobra.Command, registry *client.Client, underwriter book.Underwriter, entries []book.Entry, output io.Writer,
@@ -39,10 +98,16 @@ func (f *verdictFlags) certifyBook(
 	if underwriter.Certifier, err = registry.NewBookCertifier(walletCount); err != nil {
 		return nil, err
 	}
+	if underwriter.Certifier.VerifyBatch, err = f.newCertificateCheck(underwriter.Policy); err != nil {
+		return nil, err
+	}
 	if summary, err = underwriter.WriteVerdicts(command.Context(), entries, output); err != nil {
 		return nil, err
 	}
 	merged, leaves, err := underwriter.Certifier.MergeBatches(command.Context())
+	if err == nil {
+		err = underwriter.Certifier.VerifyBatch(merged, leaves)
+	}
 	if err != nil {
 		return nil, err
 	}

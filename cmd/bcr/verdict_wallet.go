@@ -42,6 +42,9 @@ func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Cli
 	if err != nil || f.certificatePath == "" {
 		return response, err
 	}
+	if err := f.checkCertifiedVerdict(requirement, certified); err != nil {
+		return nil, err
+	}
 	return response, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, certified.GetCertificate(), nil) })
 }
 

@@ -82,11 +82,19 @@ func computeBookRoot(leaves [][]byte) string {
 	return hexutil.Encode(nodes[0])
 }
 
-func selectCertifiedFields(verdict *bcrv1.Verdict) *bcrv1.CertifiedVerdict {
-	return &bcrv1.CertifiedVerdict{
+// selectCertifiedFields takes the readTimestamp 0 for an undated verdict.
+func selectCertifiedFields(verdict *bcrv1.Verdict, readTimestamp uint64) *bcrv1.CertifiedVerdict {
+	selected := &bcrv1.CertifiedVerdict{
 		Wallet: verdict.GetWallet(), Kind: verdict.GetKind(), FinalHeight: verdict.GetFinalHeight(),
 		SweptHeight: verdict.GetSweptHeight(), SweptTimestamp: verdict.GetSweptTimestamp(),
 	}
+	if readTimestamp != 0 && verdict.GetKind() != kindClean {
+		selected.SweptTimestamp = readTimestamp
+	}
+	if readTimestamp != 0 && verdict.GetKind() == kindEventsFound {
+		selected.FinalHeight = verdict.GetEvent().GetPosition().GetHeight()
+	}
+	return selected
 }
 
 // checkCertificates ties each certificate to the verdicts of its response, which checkReads compares with the replay.
@@ -96,12 +104,13 @@ func (c *checker) checkCertificates() {
 		switch response := op.Response.Message.(type) {
 		case *bcrv1.CertifyVerdictResponse:
 			policy := c.resolvePolicy(op.Request.Message.(*bcrv1.CertifyVerdictRequest).GetPolicy())
-			c.checkCertificate(op, response.GetCertificate(), &bcrv1.Certificate{Policy: policy, Verdict: selectCertifiedFields(response.GetVerdict())})
+			signedTimestamp := response.GetCertificate().GetVerdict().GetSweptTimestamp()
+			c.checkCertificate(op, response.GetCertificate(), &bcrv1.Certificate{Policy: policy, Verdict: selectCertifiedFields(response.GetVerdict(), signedTimestamp)})
 			c.checkCertifiedVerdict(op, policy, response.GetCertificate().GetVerdict())
 		case *bcrv1.CertifyBookResponse:
 			policy := c.resolvePolicy(op.Request.Message.(*bcrv1.CertifyBookRequest).GetPolicy())
 			for _, verdict := range response.GetVerdicts() {
-				leaf := selectCertifiedFields(verdict)
+				leaf := selectCertifiedFields(verdict, response.GetReadTimestamp())
 				leaves = append(leaves, crypto.Keccak256(crypto.Keccak256(encodeCertifiedVerdict(leaf))))
 				c.checkCertifiedVerdict(op, policy, leaf)
 			}

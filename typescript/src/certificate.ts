@@ -24,7 +24,7 @@ import { type Policy, VerdictKind } from "./generated/bcr/v1/verdict_pb.js";
 import { defaultMaxAgeMs, defaultMaxHeadAgeMs, defaultMaxLagMs, getUnixTime, hashFilter } from "./policy.js";
 
 const defaultMaxAgeSeconds = 3600n;
-/** How far the swept block may be dated after the clock. */
+/** How far a verdict may be dated after the clock. */
 const maxClockSkewSeconds = 60n;
 /** Half of the order of secp256k1. */
 const maxSignatureS = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n;
@@ -125,16 +125,17 @@ export async function verifyCertificate(certificate: Certificate, required: Requ
   if (isBook ? !isSameHex(computeBookRoot(verdict, proof as Hex[]), bookRoot) : proof.length > 0) {
     throw new CertificateError("InvalidProof", `the proof does not lead to book_root "${bookRoot}"`);
   }
-  if (verdict.kind !== VerdictKind.CLEAN) {
-    throw new CertificateError("NotClean", `the certified verdict is ${VerdictKind[verdict.kind]}, expected CLEAN`);
-  }
   const ageSeconds = (required.nowTimestamp || getUnixTime()) - verdict.sweptTimestamp;
+  if (-ageSeconds > maxClockSkewSeconds) {
+    throw new CertificateError("FromFuture", `the verdict is dated ${-ageSeconds} s after the clock`);
+  }
+  if (verdict.kind !== VerdictKind.CLEAN) {
+    const date = verdict.sweptTimestamp ? `as of timestamp ${verdict.sweptTimestamp}` : "without a date";
+    throw new CertificateError("NotClean", `the certified verdict is ${VerdictKind[verdict.kind]} ${date}, expected CLEAN`);
+  }
   const maxAgeSeconds = required.maxAgeSeconds || defaultMaxAgeSeconds;
   if (ageSeconds > maxAgeSeconds) {
     throw new CertificateError("Expired", `the swept block is ${ageSeconds} s old; maxAgeSeconds is ${maxAgeSeconds}`);
-  }
-  if (-ageSeconds > maxClockSkewSeconds) {
-    throw new CertificateError("FromFuture", `the swept block is dated ${-ageSeconds} s after the clock`);
   }
   return verdict;
 }
@@ -176,7 +177,9 @@ async function verifyStatement(certificate: Certificate, required: Requirements)
 /** Returns the last set in required that does not follow the certificate's. It throws if that was retired before its block. */
 function findKnownSet(certificate: Certificate, { signerSet, signerChanges = [] }: Requirements): SignerSet {
   const sequence = certificate.signerSet?.sequence ?? 0n;
-  const sweptTimestamp = certificate.verdict?.sweptTimestamp ?? 0n;
+  // The time of a verdict that is not CLEAN is from a replica's clock, which may be ahead.
+  const skewSeconds = certificate.verdict?.kind === VerdictKind.CLEAN ? 0n : maxClockSkewSeconds;
+  const sweptTimestamp = (certificate.verdict?.sweptTimestamp ?? 0n) - skewSeconds;
   let known = signerSet;
   for (const { nextSet, timestamp } of signerChanges) {
     if (nextSet.sequence > sequence && sweptTimestamp > timestamp) {

@@ -22,7 +22,7 @@ func (s certificateService) CertifyVerdict(ctx context.Context, request *bcrv1.C
 	if err != nil {
 		return nil, err
 	}
-	certified, err := s.CertifyWallets(ctx, request.GetPolicy(), []common.Address{wallet}, false)
+	certified, err := s.CertifyWallets(ctx, request.GetPolicy(), []common.Address{wallet}, certify.SingleVerdict)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,10 @@ func (s certificateService) CertifyBook(ctx context.Context, request *bcrv1.Cert
 	if err != nil {
 		return nil, err
 	}
-	return s.CertifyWallets(ctx, request.GetPolicy(), wallets, true)
+	if request.GetDated() {
+		return s.CertifyWallets(ctx, request.GetPolicy(), wallets, certify.DatedBook)
+	}
+	return s.CertifyWallets(ctx, request.GetPolicy(), wallets, certify.UndatedBook)
 }
 
 // certifyingReplica implements certify.Replica.

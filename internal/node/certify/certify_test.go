@@ -74,7 +74,7 @@ func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
 		certifiers = append(certifiers, New(Config{&initial, keys[i], replica, endpoint, gate, newPolicyParser(view)}))
 	}
 	_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
-		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, false)
+		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, SingleVerdict)
 		return nil, err
 	})
 	return err

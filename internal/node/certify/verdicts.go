@@ -21,15 +21,32 @@ import (
 // bytesPerWallet is the memory of one wallet in a proposal, in its encoding and in the tree.
 const bytesPerWallet = 384
 
-// CertifyWallets returns the verdicts on wallets with their certificate. Without isBook there must be one wallet.
-func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy, wallets []common.Address, isBook bool) (*bcrv1.CertifyBookResponse, error) {
+// Form is the kind of statement that a certificate signs.
+type Form int
+
+const (
+	// SingleVerdict is the dated verdict on exactly one wallet.
+	SingleVerdict Form = iota
+	// DatedBook is the root of a tree of dated verdicts.
+	DatedBook
+	// UndatedBook is for a caller that computes the leaves from the verdicts alone.
+	UndatedBook
+)
+
+// CertifyWallets returns the verdicts on wallets with their certificate.
+func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy, wallets []common.Address, form Form) (*bcrv1.CertifyBookResponse, error) {
+	isBook := form != SingleVerdict
 	proposal := &certifypb.Proposal{Policy: removeCallerClock(requested), IsBook: isBook, NowTimestamp: uint64(time.Now().Unix())}
 	current, messages, err := c.readVerdicts(ctx, proposal.GetPolicy(), wallets)
 	if err != nil {
 		return nil, err
 	}
+	readTimestamp := proposal.GetNowTimestamp()
+	if form == UndatedBook {
+		readTimestamp = 0
+	}
 	digest, err := admission.RunOnWorker(ctx, func() (common.Hash, error) {
-		verdicts, err := certificate.VerdictsFromProto(messages)
+		verdicts, err := certificate.DateVerdicts(messages, readTimestamp)
 		if err != nil {
 			return common.Hash{}, err
 		}
@@ -48,7 +65,7 @@ func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy,
 	if current.Signatures, err = c.collectSignatures(ctx, current, method, proposal, digest); err != nil {
 		return nil, err
 	}
-	return &bcrv1.CertifyBookResponse{CommitIndex: current.commitIndex, Verdicts: messages, Certificate: current.ToProto()}, nil
+	return &bcrv1.CertifyBookResponse{CommitIndex: current.commitIndex, Verdicts: messages, Certificate: current.ToProto(), ReadTimestamp: readTimestamp}, nil
 }
 
 // removeCallerClock returns a copy of requested that each signer evaluates on its own clock. Otherwise a caller could
@@ -113,7 +130,11 @@ func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Propo
 	}
 	return admission.RunOnWorker(ctx, func() (common.Hash, error) {
 		for i := range proposed {
-			if !isSupported(proposed[i], own[i]) {
+			undated, err := removeDate(proposed[i], own[i], proposal.GetNowTimestamp())
+			if err != nil {
+				return common.Hash{}, err
+			}
+			if !isSupported(undated, own[i]) {
 				return common.Hash{}, apierror.New(apierror.Unavailable, "the verdict on %s is %s through height %d here, not %s through height %d",
 					wallets[i], own[i].GetKind(), own[i].GetSweptHeight(), proposed[i].Kind, proposed[i].SweptHeight)
 			}
@@ -136,7 +157,7 @@ func (c *Certifier) checkProposerClock(ctx context.Context, proposal *certifypb.
 		return nil
 	}
 	ownTimestamp, proposedTimestamp := uint64(time.Now().Unix()), proposal.GetNowTimestamp()
-	if max(ownTimestamp, proposedTimestamp) <= ledger.GetMaxTimestamp(min(ownTimestamp, proposedTimestamp)) {
+	if isWithinClockSkew(ownTimestamp, proposedTimestamp) {
 		message := proto.CloneOf(proposal.GetPolicy())
 		message.NowTimestamp = proposedTimestamp
 		_, onProposerClock, err := c.readVerdicts(ctx, message, wallets)
@@ -145,6 +166,25 @@ func (c *Certifier) checkProposerClock(ctx context.Context, proposal *certifypb.
 		}
 	}
 	return apierror.New(apierror.Unavailable, "a verdict may depend on the clock, which is at %d here and at %d on the proposer", ownTimestamp, proposedTimestamp)
+}
+
+func isWithinClockSkew(firstTimestamp, secondTimestamp uint64) bool {
+	return max(firstTimestamp, secondTimestamp) <= ledger.GetMaxTimestamp(min(firstTimestamp, secondTimestamp))
+}
+
+// removeDate checks the fields that certificate.DateVerdicts has set in proposed, if any, and returns it without them.
+func removeDate(proposed certificate.Verdict, own *bcrv1.Verdict, proposedTimestamp uint64) (certificate.Verdict, error) {
+	if proposed.Kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN || proposed.SweptTimestamp != proposedTimestamp {
+		return proposed, nil
+	}
+	if ownTimestamp := uint64(time.Now().Unix()); !isWithinClockSkew(ownTimestamp, proposedTimestamp) {
+		return proposed, apierror.New(apierror.Unavailable, "the verdict is dated %d, but the clock is at %d here", proposedTimestamp, ownTimestamp)
+	}
+	if event := own.GetEvent(); event != nil && event.GetPosition().GetHeight() == proposed.FinalHeight {
+		proposed.FinalHeight = 0
+	}
+	proposed.SweptTimestamp = 0
+	return proposed, nil
 }
 
 // isSupported reports whether own, which is read after proposed, is the same verdict or differs only by added coverage.

@@ -2,6 +2,7 @@ package certify
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -28,4 +29,20 @@ func TestOwnVerdictSupportsOnlyItselfAndLessCoverage(t *testing.T) {
 	for _, proposed := range []certificate.Verdict{{Kind: clean, FinalHeight: 6}, {Kind: clean, SweptHeight: 8}, {Kind: clean, SweptTimestamp: 71}} {
 		assert.False(t, isSupported(proposed, own), proposed)
 	}
+}
+
+func TestSignerChecksTheDateAndTheEventHeight(t *testing.T) {
+	const eventsFound = bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
+	own, now := &bcrv1.Verdict{Kind: eventsFound, Event: &bcrv1.Event{Position: &bcrv1.Position{Height: 7}}}, uint64(time.Now().Unix())
+	isSigned := func(eventHeight, timestamp, proposerTimestamp uint64) bool {
+		undated, err := removeDate(certificate.Verdict{Kind: eventsFound, FinalHeight: eventHeight, SweptTimestamp: timestamp}, own, proposerTimestamp)
+		return err == nil && isSupported(undated, own)
+	}
+	assert.True(t, isSigned(7, now, now))
+	assert.True(t, isSigned(0, 0, now), "an undated book")
+	assert.False(t, isSigned(6, now, now))
+	assert.False(t, isSigned(8, now, now))
+	assert.False(t, isSigned(7, now-3600, now))
+	assert.False(t, isSigned(7, now-3600, now-3600))
+	assert.False(t, isSigned(7, now+3600, now+3600))
 }

@@ -129,12 +129,15 @@ func (x *CertifiedPolicy) GetThroughHeight() uint64 {
 // CertifiedVerdict has the fields of a Verdict that are signed; an absent height is 0. In a book, it is the leaf
 // (address,uint8,uint64,uint64,uint64) of OpenZeppelin's StandardMerkleTree with sortLeaves false.
 type CertifiedVerdict struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Wallet      string                 `protobuf:"bytes,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
-	Kind        VerdictKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=bcr.v1.VerdictKind" json:"kind,omitempty"`
-	FinalHeight uint64                 `protobuf:"varint,3,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
-	SweptHeight uint64                 `protobuf:"varint,4,opt,name=swept_height,json=sweptHeight,proto3" json:"swept_height,omitempty"`
-	// Unix seconds. The age of a certificate is measured from it.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Wallet string                 `protobuf:"bytes,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Kind   VerdictKind            `protobuf:"varint,2,opt,name=kind,proto3,enum=bcr.v1.VerdictKind" json:"kind,omitempty"`
+	// For EVENTS_FOUND, the height of the verdict's event.
+	FinalHeight uint64 `protobuf:"varint,3,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	SweptHeight uint64 `protobuf:"varint,4,opt,name=swept_height,json=sweptHeight,proto3" json:"swept_height,omitempty"`
+	// The time as of which the verdict holds, in Unix seconds. For CLEAN it is that of the block at swept_height, from which the
+	// certificate's age is measured. For any other kind it is when the replicas read the verdict. An undated verdict has
+	// final_height and swept_timestamp of its Verdict instead, which are 0 for EVENTS_FOUND.
 	SweptTimestamp uint64 `protobuf:"varint,5,opt,name=swept_timestamp,json=sweptTimestamp,proto3" json:"swept_timestamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -568,7 +571,9 @@ type CertifyBookRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Wallets []string               `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
 	// As in CertifyVerdictRequest.
-	Policy        *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Date the verdicts that are not CLEAN, as CertifyVerdict does. The caller then needs read_timestamp to compute their leaves.
+	Dated         bool `protobuf:"varint,3,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,12 +622,21 @@ func (x *CertifyBookRequest) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *CertifyBookRequest) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
+}
+
 type CertifyBookResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// In the order of the wallets, which is that of the leaves.
-	Verdicts      []*Verdict   `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	Certificate   *Certificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Verdicts    []*Verdict   `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Certificate *Certificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The swept_timestamp of each leaf that is not CLEAN, or 0 if those are undated.
+	ReadTimestamp uint64 `protobuf:"varint,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +690,13 @@ func (x *CertifyBookResponse) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *CertifyBookResponse) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
 }
 
 type MergeBooksRequest struct {
@@ -869,8 +890,12 @@ type CertificateReport struct {
 	VerdictCounts map[string]uint64 `protobuf:"bytes,2,rep,name=verdict_counts,json=verdictCounts,proto3" json:"verdict_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RegistryEpoch uint64            `protobuf:"varint,3,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	AttestorEpoch uint64            `protobuf:"varint,4,opt,name=attestor_epoch,json=attestorEpoch,proto3" json:"attestor_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The range of the times as of which the dated verdicts hold, in Unix seconds.
+	OldestTimestamp uint64 `protobuf:"varint,5,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	NewestTimestamp uint64 `protobuf:"varint,6,opt,name=newest_timestamp,json=newestTimestamp,proto3" json:"newest_timestamp,omitempty"`
+	UndatedCount    uint64 `protobuf:"varint,7,opt,name=undated_count,json=undatedCount,proto3" json:"undated_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CertificateReport) Reset() {
@@ -931,6 +956,27 @@ func (x *CertificateReport) GetAttestorEpoch() uint64 {
 	return 0
 }
 
+func (x *CertificateReport) GetOldestTimestamp() uint64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
+}
+
+func (x *CertificateReport) GetNewestTimestamp() uint64 {
+	if x != nil {
+		return x.NewestTimestamp
+	}
+	return 0
+}
+
+func (x *CertificateReport) GetUndatedCount() uint64 {
+	if x != nil {
+		return x.UndatedCount
+	}
+	return 0
+}
+
 var File_bcr_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_certificate_proto_rawDesc = "" +
@@ -986,14 +1032,16 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\x16CertifyVerdictResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\x125\n" +
-	"\vcertificate\x18\x03 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\"V\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\"l\n" +
 	"\x12CertifyBookRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
-	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"\x9c\x01\n" +
+	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x14\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05dated\"\xc3\x01\n" +
 	"\x13CertifyBookResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\x125\n" +
-	"\vcertificate\x18\x03 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\">\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\x12%\n" +
+	"\x0eread_timestamp\x18\x04 \x01(\x04R\rreadTimestamp\">\n" +
 	"\x11MergeBooksRequest\x12)\n" +
 	"\x05books\x18\x01 \x03(\v2\x13.bcr.v1.CertificateR\x05books\"K\n" +
 	"\x12MergeBooksResponse\x125\n" +
@@ -1008,12 +1056,15 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"policyHash\x12,\n" +
 	"\x12min_registry_epoch\x18\x05 \x01(\x04R\x10minRegistryEpoch\x12,\n" +
 	"\x12min_attestor_epoch\x18\x06 \x01(\x04R\x10minAttestorEpoch\x12&\n" +
-	"\x0fmax_age_seconds\x18\a \x01(\x04R\rmaxAgeSeconds\"\xac\x02\n" +
+	"\x0fmax_age_seconds\x18\a \x01(\x04R\rmaxAgeSeconds\"\xa7\x03\n" +
 	"\x11CertificateReport\x122\n" +
 	"\averdict\x18\x01 \x01(\v2\x18.bcr.v1.CertifiedVerdictR\averdict\x12S\n" +
 	"\x0everdict_counts\x18\x02 \x03(\v2,.bcr.v1.CertificateReport.VerdictCountsEntryR\rverdictCounts\x12%\n" +
 	"\x0eregistry_epoch\x18\x03 \x01(\x04R\rregistryEpoch\x12%\n" +
-	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\x1a@\n" +
+	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\x12)\n" +
+	"\x10oldest_timestamp\x18\x05 \x01(\x04R\x0foldestTimestamp\x12)\n" +
+	"\x10newest_timestamp\x18\x06 \x01(\x04R\x0fnewestTimestamp\x12#\n" +
+	"\rundated_count\x18\a \x01(\x04R\fundatedCount\x1a@\n" +
 	"\x12VerdictCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x81\x02\n" +
