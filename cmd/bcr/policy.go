@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/cmd/internal/policycheck"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
@@ -31,8 +35,12 @@ func newPolicyCommand() *cobra.Command {
 		Short: "List the built-in policies",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			catalog, err := flags.loadCatalog(command)
+			if err != nil {
+				return err
+			}
 			list := new(cliv1.PolicyList)
-			for _, builtin := range flags.loadCatalog(command).ListBuiltins() {
+			for _, builtin := range catalog.ListBuiltins() {
 				list.Policies = append(list.Policies, builtin.ToReport())
 			}
 			return printResult(command, list, display.FormatPolicyList(list))
@@ -43,7 +51,11 @@ func newPolicyCommand() *cobra.Command {
 		Short: "Check a policy and show every term of its filter",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			loaded, err := flags.loadCatalog(command).Load(args[0])
+			catalog, err := flags.loadCatalog(command)
+			if err != nil {
+				return err
+			}
+			loaded, err := catalog.Load(args[0])
 			if err != nil {
 				return err
 			}
@@ -52,7 +64,7 @@ func newPolicyCommand() *cobra.Command {
 	}
 	for _, offline := range []*cobra.Command{list, show} {
 		flags.bindFlags(offline)
-		offline.Flags().Uint64Var((*uint64)(&flags.chain), "chain-id", uint64(policy.Mainnet), "`id` of the chain whose built-in policies to use")
+		offline.Flags().Uint64Var((*uint64)(&flags.chain), "chain-id", 0, "`id` of the chain whose built-in policies to use (default: the registry's, or else 1)")
 	}
 	command.AddCommand(list, show, newPolicyCheckCommand(), newPolicyUpgradeCommand())
 	return command
@@ -63,20 +75,39 @@ type catalogFlags struct {
 	chain policy.Chain
 }
 
-// loadCatalog has the policy date of the registry if one is configured and answers, and otherwise the newest versions.
-func (f *catalogFlags) loadCatalog(command *cobra.Command) policy.Catalog {
-	catalog := policy.Catalog{Chain: f.chain}
-	if f.genesisPath == "" && len(f.registryURLs) == 0 {
-		return catalog
+// loadCatalog returns the catalog of the registry, or that of mainnet if none is named. Without an answer from the registry, the
+// genesis file gives the chain and the versions are the newest.
+func (f *catalogFlags) loadCatalog(command *cobra.Command) (catalog policy.Catalog, err error) {
+	catalog.Chain = policy.Mainnet
+	if f.genesisPath != "" || len(f.registryURLs) > 0 {
+		catalog, err = f.fetchCatalog(command)
+	}
+	overrideIfSet(command, "chain-id", &catalog.Chain, f.chain)
+	return catalog, err
+}
+
+func (f *catalogFlags) fetchCatalog(command *cobra.Command) (catalog policy.Catalog, _ error) {
+	var registryID common.Hash
+	if f.genesisPath != "" {
+		initial, err := f.loadGenesis()
+		if err != nil {
+			return catalog, err
+		}
+		registryID, catalog.Chain = initial.RegistryID, policy.Chain(initial.Source.ChainID)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), policyDateTimeout)
 	defer cancel()
-	if state, err := f.fetchRegistry(ctx); err != nil {
+	switch state, err := f.fetchRegistry(ctx); {
+	case err == nil:
+		return policy.GetRegistryCatalog(state), genesis.CheckRegistryID(registryID, state.GetRegistryId())
+	case apierror.ReasonOf(err) == apierror.WrongRegistry:
+		return catalog, err
+	case f.genesisPath == "" && !command.Flags().Changed("chain-id"):
+		return catalog, fmt.Errorf("the registry's chain is unknown, so set --chain-id or --genesis: %w", err)
+	default:
 		command.PrintErrf("Bare names mean their newest versions here, because the registry's policy date is unknown: %v\n", err)
-	} else {
-		catalog.Date = policy.GetRegistryCatalog(state).Date
+		return catalog, nil
 	}
-	return catalog
 }
 
 type policyCheckFlags struct {
