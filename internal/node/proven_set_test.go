@@ -65,19 +65,24 @@ func BenchmarkOverlappingClaims(b *testing.B) {
 				cluster.sealClaim(draft)
 			}
 			replica := cluster.newClient(client.Config{ReplicaURLs: []string{cluster.GetReplica(1).ClientURL}})
-			b.Run("history", func(b *testing.B) {
-				for b.Loop() {
-					response, err := replica.GetFullHistory(b.Context(), &bcrv1.GetHistoryRequest{Wallet: draft.Subject.Hex(), Policy: &bcrv1.Policy{Filter: testFilter.ToProto()}})
-					require.NoError(b, err)
-					require.Equal(b, eventCount, len(response.GetEvents()))
-				}
+			measure := func(name string, countEvents func() (int, error)) {
+				b.Run(name, func(b *testing.B) {
+					startSeconds := cluster.getMetric("process_cpu_seconds_total")
+					for b.Loop() {
+						count, err := countEvents()
+						require.NoError(b, err)
+						require.Equal(b, eventCount, count)
+					}
+					b.ReportMetric(1000*(cluster.getMetric("process_cpu_seconds_total")-startSeconds)/float64(b.N), "replica-cpu-ms/op")
+				})
+			}
+			measure("history", func() (int, error) {
+				response, err := replica.GetFullHistory(b.Context(), &bcrv1.GetHistoryRequest{Wallet: draft.Subject.Hex(), Policy: &bcrv1.Policy{Filter: testFilter.ToProto()}})
+				return len(response.GetEvents()), err
 			})
-			b.Run("check", func(b *testing.B) {
-				for b.Loop() {
-					response, err := replica.ListRequiredMembers(b.Context(), &bcrv1.ListRequiredMembersRequest{Scope: draft.Scope.ToEncodedProto()})
-					require.NoError(b, err)
-					require.EqualValues(b, eventCount, response.GetEventCount())
-				}
+			measure("check", func() (int, error) {
+				response, err := replica.ListRequiredMembers(b.Context(), &bcrv1.ListRequiredMembersRequest{Scope: draft.Scope.ToEncodedProto()})
+				return len(response.GetHeights()), err
 			})
 		})
 	}
