@@ -60,6 +60,8 @@ var ErrRenewalDeferred = errors.New("the newest heights were not claimed, becaus
 // with at least the same bond and window, as RegistryService.PlanClaims lists them. On an error it also returns the claims that
 // it has sealed.
 func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceServiceClient, history History) (seals []*bcrv1.SubmitClaimResponse, _ error) {
+	ctx, finish := a.client.trackClaim(ctx)
+	defer finish()
 	for {
 		added, err := a.claimPlannedRanges(ctx, AsSourceSet(source), &history)
 		if seals = append(seals, added...); apierror.ReasonOf(err) != apierror.Superseded {
@@ -151,6 +153,8 @@ func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServ
 	if err := scope.Validate(); err != nil {
 		return nil, err
 	}
+	ctx, finish := a.client.trackClaim(ctx)
+	defer finish()
 	signing, err := a.client.getSigningContext(ctx)
 	if err != nil {
 		return nil, err

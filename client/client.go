@@ -87,6 +87,8 @@ type Client struct {
 	uploads  uploadQueue
 	// signing is the latest result of getSigningContext, or nil.
 	signing atomic.Pointer[signingContext]
+	// claimCount counts the calls of ClaimHistory and ClaimScope in progress.
+	claimCount atomic.Int64
 }
 
 // New returns a client. It connects on first use.

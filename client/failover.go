@@ -50,6 +50,8 @@ type replicaSet struct {
 	silence      silenceDetector
 	resendSlots  *semaphore.Weighted
 	sealedCount  atomic.Uint64
+	// multiplexers has an element for each URL, by procedure.
+	multiplexers map[string][]*multiplexer
 	// serverErrorTimes maps the index of a URL to the time.Time of its latest HTTP 5xx.
 	serverErrorTimes sync.Map
 }
@@ -166,9 +168,16 @@ type failover struct {
 }
 
 func (s *replicaSet) startFailover(ctx context.Context, balancesLoad bool) failover {
+	return s.startFailoverAt(ctx, balancesLoad, -1)
+}
+
+// startFailoverAt begins with the replica at preferredIndex whatever its load, unless that is -1 or the replica has just failed.
+func (s *replicaSet) startFailoverAt(ctx context.Context, balancesLoad bool, preferredIndex int) failover {
 	started := failover{replicas: s, balancesLoad: balancesLoad, backoff: wait.Backoff{Min: minBackoff, Max: maxBackoff}}
 	if index, ok := ctx.Value(firstReplicaKey{}).(int); ok && index >= 0 && index < len(s.urls) {
 		started.index = int64(index)
+	} else if balancesLoad && preferredIndex >= 0 {
+		started.index, started.isAvoided = s.load.selectReplica(int64(preferredIndex), nil, false)
 	} else {
 		started.index, started.isAvoided = s.load.selectReplica(s.currentIndex.Load(), nil, balancesLoad)
 	}
@@ -231,7 +240,9 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest) (connect.AnyResponse, error) {
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
-	target := r.replicas.startFailover(ctx, r.balancesLoad && responseFactories[request.Spec().Procedure] != nil)
+	// The load selects the replica of a batch, and not of each call, because every further request costs both sides.
+	procedure := request.Spec().Procedure
+	target := r.replicas.startFailoverAt(ctx, r.balancesLoad && responseFactories[procedure] != nil, r.replicas.findOpenBatch(procedure))
 	target.waitsForTimeout = r.waitsForTimeout(request)
 	startTime := time.Now()
 	attemptTimeout, retryDeadline := r.attemptTimeout, startTime.Add(r.retryTimeout)

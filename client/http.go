@@ -52,11 +52,13 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 // maxSourceResponseBytes has the methods of a source whose responses can be large.
 var maxSourceResponseBytes = map[string]int64{
 	"GetBlocks": maxResponseBytes, "GetHeaders": 16 << 20, "PrepareClaim": 16 << 20, "ProveEvents": 16 << 20, "FindOmissions": 16 << 20,
+	"BatchPrepareClaims": 16 << 20,
 }
 
 // newSourceClient returns a client that bounds the memory of each response, before and after its decoding.
 func newSourceClient(httpClient connect.HTTPClient, url string) bcrv1connect.SourceServiceClient {
-	return bcrv1connect.NewSourceServiceClient(responselimit.NewClient(progressClient{httpClient}, maxSourceResponseBytes), url, WithDefaults(), connect.WithCodec(protosize.Responses))
+	limited := responselimit.NewClient(progressClient{httpClient}, maxSourceResponseBytes)
+	return newBatchingSource(bcrv1connect.NewSourceServiceClient(limited, url, WithDefaults(), connect.WithCodec(protosize.Responses)))
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)

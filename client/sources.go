@@ -206,46 +206,6 @@ func CallSources[Result any](
 	return results[winnerIndex], sources[winnerIndex], nil
 }
 
-// hedgeCalls returns the first index below count for which call succeeds, or -1, and the failure of each. It starts each
-// call once an earlier one has failed or hedgeDelay has passed. While it waits for a slow call, it repeats those that
-// failed for a transient reason, so a silent source cannot hide that another one has caught up. Unless mayOverlap
-// allows it, a call starts only when no other is running.
-func hedgeCalls(
-	ctx context.Context, count int, hedgeDelay time.Duration, mayOverlap func(index int) bool, call func(ctx context.Context, index int) error,
-) (winnerIndex int, failures []error) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	failures, finished := make([]error, count), make(chan int, count)
-	var retryIndexes []int
-	runningCount := 0
-	startCall := func(index int) {
-		runningCount++
-		calls.Go(func() { failures[index] = call(ctx, index); finished <- index })
-	}
-	for startedCount := 0; startedCount < count || runningCount > 0; {
-		if startedCount < count && (runningCount == 0 || mayOverlap(startedCount)) {
-			startCall(startedCount)
-			startedCount++
-		}
-		select {
-		case index := <-finished:
-			if runningCount--; failures[index] == nil {
-				return index, failures
-			} else if apierror.IsRetryable(failures[index]) {
-				retryIndexes = append(retryIndexes, index)
-			}
-		case <-time.After(hedgeDelay):
-			for _, index := range retryIndexes {
-				startCall(index)
-			}
-			retryIndexes = nil
-		}
-	}
-	return -1, failures
-}
-
 // joinFailures names each source in its failure. The refusals of those that answered come first, and give the reason.
 func joinFailures(sources []Source, failures []error) error {
 	if len(sources) == 1 {
@@ -287,6 +247,11 @@ func (s *SourceSet) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksReque
 // PrepareClaim implements SourceService.
 func (s *SourceSet) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
 	return callMethod(ctx, s, searchBlockCount, Source.PrepareClaim, request)
+}
+
+// BatchPrepareClaims implements SourceService.
+func (s *SourceSet) BatchPrepareClaims(ctx context.Context, request *bcrv1.BatchPrepareClaimsRequest) (*bcrv1.BatchPrepareClaimsResponse, error) {
+	return callMethod(ctx, s, searchBlockCount, Source.BatchPrepareClaims, request)
 }
 
 // ProveEvents implements SourceService.

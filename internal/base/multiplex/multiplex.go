@@ -1,4 +1,5 @@
-// Package multiplex holds the limits of RegistryService.Multiplex, on which the client and the replica must agree.
+// Package multiplex holds the limits of RegistryService.Multiplex and SourceService.BatchPrepareClaims, on which clients and servers
+// must agree.
 package multiplex
 
 const (
@@ -8,4 +9,6 @@ const (
 	MaxCallCount = 256
 	// MaxCallBytes bounds the request of one call, which is decoded without a worker.
 	MaxCallBytes = 16 << 10
+	// MaxPreparedClaims bounds the requests of BatchPrepareClaims.
+	MaxPreparedClaims = 32
 )

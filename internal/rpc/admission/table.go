@@ -130,6 +130,10 @@ var table = []*limits{claims, {
 	name: "bulk", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, maxConcurrency: 128, hasLargeResponses: true,
 	procedures: []string{api.SourceServicePrepareClaimProcedure, api.SourceServiceGetHeadersProcedure, api.SourceServiceGetBlocksProcedure},
 }, {
+	// Small claims must not wait for the slots of large ones.
+	name: "small_claims", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, maxConcurrency: 128, hasLargeResponses: true,
+	procedures: []string{api.SourceServiceBatchPrepareClaimsProcedure},
+}, {
 	name: "omission", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: refutationWorkers, hasLargeResponses: true,
 	procedures: []string{api.SourceServiceProveEventsProcedure, api.SourceServiceFindOmissionsProcedure},
 }, {

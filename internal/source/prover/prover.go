@@ -59,15 +59,24 @@ func (p *Prover) listLogIndexes(wholeBlock claim.Scope) ([]uint32, error) {
 // CompleteClaim finds and proves the events in the scope of statement, and sets its MemberCount and
 // MembersRoot. If there are more than claim.MaxMembers, it lowers ThroughHeight as little as it must.
 func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCompressed bool) (claim.ProvenMembers, error) {
+	return p.CompleteBoundedClaim(ctx, statement, isCompressed, claim.MaxMembers)
+}
+
+// CompleteBoundedClaim is CompleteClaim, except that with a maxMemberCount below claim.MaxMembers it refuses a larger scope before it
+// proves anything.
+func (p *Prover) CompleteBoundedClaim(ctx context.Context, statement *claim.Claim, isCompressed bool, maxMemberCount uint32) (claim.ProvenMembers, error) {
 	splitBlocks, err := index.CountSplitBlocks(statement.Scope, p.listLogIndexes)
 	if err != nil {
 		return nil, err
 	}
-	heights, err := index.ListSplitHeights(ctx, p.Index, statement.Scope, splitBlocks, index.Limit{EventCount: claim.MaxMembers + 1})
+	heights, err := index.ListSplitHeights(ctx, p.Index, statement.Scope, splitBlocks, index.Limit{EventCount: maxMemberCount + 1})
 	if err != nil {
 		return nil, err
 	}
-	if index.SumCounts(heights) > claim.MaxMembers {
+	if index.SumCounts(heights) > uint64(maxMemberCount) {
+		if maxMemberCount < claim.MaxMembers {
+			return nil, apierror.New(apierror.TooManyMembers, "the scope has more than %d events", maxMemberCount)
+		}
 		excess := heights[len(heights)-1]
 		if excess.Height == statement.FromHeight {
 			return nil, apierror.New(apierror.TooManyMembers, "block %d alone has %d events in the scope; the limit is %d, so narrow the filter",

@@ -20,6 +20,10 @@ import (
 const blocksResponseBytes = 2 << 20
 
 func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	return s.prepareClaim(ctx, request, claim.MaxMembers)
+}
+
+func (s *service) prepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest, maxMemberCount uint32) (*bcrv1.PrepareClaimResponse, error) {
 	log := s.source.Headers
 	statement, err := admission.ParseOnWorker(ctx, s.parseDraft, request)
 	if err := cmp.Or(err, log.CheckCovered(log.Source().FirstHeight)); err != nil {
@@ -28,7 +32,7 @@ func (s *service) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimR
 	if err := cmp.Or(statement.CheckSealable(log.Source(), log.NextHeight()-1), s.source.CheckAttested(statement.ThroughHeight)); err != nil {
 		return nil, err
 	}
-	provenMembers, err := s.getBulkProver(ctx).CompleteClaim(ctx, &statement, request.GetCompressMembers())
+	provenMembers, err := s.getBulkProver(ctx).CompleteBoundedClaim(ctx, &statement, request.GetCompressMembers(), maxMemberCount)
 	if err != nil {
 		return nil, err
 	}

@@ -474,6 +474,96 @@ func (x *PrepareClaimResponse) GetTypedDataJson() string {
 	return ""
 }
 
+type BatchPrepareClaimsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 32.
+	Requests      []*PrepareClaimRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPrepareClaimsRequest) Reset() {
+	*x = BatchPrepareClaimsRequest{}
+	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPrepareClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPrepareClaimsRequest) ProtoMessage() {}
+
+func (x *BatchPrepareClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPrepareClaimsRequest.ProtoReflect.Descriptor instead.
+func (*BatchPrepareClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BatchPrepareClaimsRequest) GetRequests() []*PrepareClaimRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type BatchPrepareClaimsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order. A response is empty if its request has failed, or its scope has over 100 events: send that one to PrepareClaim.
+	Responses     []*PrepareClaimResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPrepareClaimsResponse) Reset() {
+	*x = BatchPrepareClaimsResponse{}
+	mi := &file_bcr_v1_source_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPrepareClaimsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPrepareClaimsResponse) ProtoMessage() {}
+
+func (x *BatchPrepareClaimsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_source_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPrepareClaimsResponse.ProtoReflect.Descriptor instead.
+func (*BatchPrepareClaimsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BatchPrepareClaimsResponse) GetResponses() []*PrepareClaimResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 type ProveEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// from_height must equal through_height.
@@ -489,7 +579,7 @@ type ProveEventsRequest struct {
 
 func (x *ProveEventsRequest) Reset() {
 	*x = ProveEventsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	mi := &file_bcr_v1_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +591,7 @@ func (x *ProveEventsRequest) String() string {
 func (*ProveEventsRequest) ProtoMessage() {}
 
 func (x *ProveEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	mi := &file_bcr_v1_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +604,7 @@ func (x *ProveEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveEventsRequest.ProtoReflect.Descriptor instead.
 func (*ProveEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProveEventsRequest) GetScope() *Scope {
@@ -555,7 +645,7 @@ type ProveEventsResponse struct {
 
 func (x *ProveEventsResponse) Reset() {
 	*x = ProveEventsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[9]
+	mi := &file_bcr_v1_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +657,7 @@ func (x *ProveEventsResponse) String() string {
 func (*ProveEventsResponse) ProtoMessage() {}
 
 func (x *ProveEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[9]
+	mi := &file_bcr_v1_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +670,7 @@ func (x *ProveEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveEventsResponse.ProtoReflect.Descriptor instead.
 func (*ProveEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProveEventsResponse) GetProofs() []*EventProof {
@@ -602,7 +692,7 @@ type FindOmissionsRequest struct {
 
 func (x *FindOmissionsRequest) Reset() {
 	*x = FindOmissionsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[10]
+	mi := &file_bcr_v1_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +704,7 @@ func (x *FindOmissionsRequest) String() string {
 func (*FindOmissionsRequest) ProtoMessage() {}
 
 func (x *FindOmissionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[10]
+	mi := &file_bcr_v1_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +717,7 @@ func (x *FindOmissionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOmissionsRequest.ProtoReflect.Descriptor instead.
 func (*FindOmissionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindOmissionsRequest) GetScope() *Scope {
@@ -661,7 +751,7 @@ type FindOmissionsResponse struct {
 
 func (x *FindOmissionsResponse) Reset() {
 	*x = FindOmissionsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[11]
+	mi := &file_bcr_v1_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +763,7 @@ func (x *FindOmissionsResponse) String() string {
 func (*FindOmissionsResponse) ProtoMessage() {}
 
 func (x *FindOmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[11]
+	mi := &file_bcr_v1_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +776,7 @@ func (x *FindOmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOmissionsResponse.ProtoReflect.Descriptor instead.
 func (*FindOmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindOmissionsResponse) GetProofs() []*EventProof {
@@ -731,7 +821,11 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12%\n" +
 	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12&\n" +
-	"\x0ftyped_data_json\x18\x04 \x01(\tR\rtypedDataJson\"\xb9\x01\n" +
+	"\x0ftyped_data_json\x18\x04 \x01(\tR\rtypedDataJson\"T\n" +
+	"\x19BatchPrepareClaimsRequest\x127\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.bcr.v1.PrepareClaimRequestR\brequests\"X\n" +
+	"\x1aBatchPrepareClaimsResponse\x12:\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1c.bcr.v1.PrepareClaimResponseR\tresponses\"\xb9\x01\n" +
 	"\x12ProveEventsRequest\x12#\n" +
 	"\x05scope\x18\x01 \x01(\v2\r.bcr.v1.ScopeR\x05scope\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x120\n" +
@@ -745,13 +839,14 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1c\n" +
 	"\tpositions\x18\x03 \x01(\fR\tpositions\"C\n" +
 	"\x15FindOmissionsResponse\x12*\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs2\x81\x04\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs2\xde\x04\n" +
 	"\rSourceService\x12@\n" +
 	"\tGetSource\x12\x18.bcr.v1.GetSourceRequest\x1a\x19.bcr.v1.GetSourceResponse\x12C\n" +
 	"\n" +
 	"GetHeaders\x12\x19.bcr.v1.GetHeadersRequest\x1a\x1a.bcr.v1.GetHeadersResponse\x12@\n" +
 	"\tGetBlocks\x12\x18.bcr.v1.GetBlocksRequest\x1a\x19.bcr.v1.GetBlocksResponse\x12I\n" +
-	"\fPrepareClaim\x12\x1b.bcr.v1.PrepareClaimRequest\x1a\x1c.bcr.v1.PrepareClaimResponse\x12F\n" +
+	"\fPrepareClaim\x12\x1b.bcr.v1.PrepareClaimRequest\x1a\x1c.bcr.v1.PrepareClaimResponse\x12[\n" +
+	"\x12BatchPrepareClaims\x12!.bcr.v1.BatchPrepareClaimsRequest\x1a\".bcr.v1.BatchPrepareClaimsResponse\x12F\n" +
 	"\vProveEvents\x12\x1a.bcr.v1.ProveEventsRequest\x1a\x1b.bcr.v1.ProveEventsResponse\x12L\n" +
 	"\rFindOmissions\x12\x1c.bcr.v1.FindOmissionsRequest\x1a\x1d.bcr.v1.FindOmissionsResponse\x12F\n" +
 	"\vConfirmHead\x12\x1a.bcr.v1.ConfirmHeadRequest\x1a\x1b.bcr.v1.ConfirmHeadResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
@@ -768,58 +863,64 @@ func file_bcr_v1_source_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_source_proto_rawDescData
 }
 
-var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bcr_v1_source_proto_goTypes = []any{
-	(*GetSourceRequest)(nil),      // 0: bcr.v1.GetSourceRequest
-	(*GetSourceResponse)(nil),     // 1: bcr.v1.GetSourceResponse
-	(*GetHeadersRequest)(nil),     // 2: bcr.v1.GetHeadersRequest
-	(*GetHeadersResponse)(nil),    // 3: bcr.v1.GetHeadersResponse
-	(*GetBlocksRequest)(nil),      // 4: bcr.v1.GetBlocksRequest
-	(*GetBlocksResponse)(nil),     // 5: bcr.v1.GetBlocksResponse
-	(*PrepareClaimRequest)(nil),   // 6: bcr.v1.PrepareClaimRequest
-	(*PrepareClaimResponse)(nil),  // 7: bcr.v1.PrepareClaimResponse
-	(*ProveEventsRequest)(nil),    // 8: bcr.v1.ProveEventsRequest
-	(*ProveEventsResponse)(nil),   // 9: bcr.v1.ProveEventsResponse
-	(*FindOmissionsRequest)(nil),  // 10: bcr.v1.FindOmissionsRequest
-	(*FindOmissionsResponse)(nil), // 11: bcr.v1.FindOmissionsResponse
-	(*SourceDescriptor)(nil),      // 12: bcr.v1.SourceDescriptor
-	(*SignedCheckpoint)(nil),      // 13: bcr.v1.SignedCheckpoint
-	(*Header)(nil),                // 14: bcr.v1.Header
-	(*Claim)(nil),                 // 15: bcr.v1.Claim
-	(*Scope)(nil),                 // 16: bcr.v1.Scope
-	(*EventProof)(nil),            // 17: bcr.v1.EventProof
-	(*ConfirmHeadRequest)(nil),    // 18: bcr.v1.ConfirmHeadRequest
-	(*ConfirmHeadResponse)(nil),   // 19: bcr.v1.ConfirmHeadResponse
+	(*GetSourceRequest)(nil),           // 0: bcr.v1.GetSourceRequest
+	(*GetSourceResponse)(nil),          // 1: bcr.v1.GetSourceResponse
+	(*GetHeadersRequest)(nil),          // 2: bcr.v1.GetHeadersRequest
+	(*GetHeadersResponse)(nil),         // 3: bcr.v1.GetHeadersResponse
+	(*GetBlocksRequest)(nil),           // 4: bcr.v1.GetBlocksRequest
+	(*GetBlocksResponse)(nil),          // 5: bcr.v1.GetBlocksResponse
+	(*PrepareClaimRequest)(nil),        // 6: bcr.v1.PrepareClaimRequest
+	(*PrepareClaimResponse)(nil),       // 7: bcr.v1.PrepareClaimResponse
+	(*BatchPrepareClaimsRequest)(nil),  // 8: bcr.v1.BatchPrepareClaimsRequest
+	(*BatchPrepareClaimsResponse)(nil), // 9: bcr.v1.BatchPrepareClaimsResponse
+	(*ProveEventsRequest)(nil),         // 10: bcr.v1.ProveEventsRequest
+	(*ProveEventsResponse)(nil),        // 11: bcr.v1.ProveEventsResponse
+	(*FindOmissionsRequest)(nil),       // 12: bcr.v1.FindOmissionsRequest
+	(*FindOmissionsResponse)(nil),      // 13: bcr.v1.FindOmissionsResponse
+	(*SourceDescriptor)(nil),           // 14: bcr.v1.SourceDescriptor
+	(*SignedCheckpoint)(nil),           // 15: bcr.v1.SignedCheckpoint
+	(*Header)(nil),                     // 16: bcr.v1.Header
+	(*Claim)(nil),                      // 17: bcr.v1.Claim
+	(*Scope)(nil),                      // 18: bcr.v1.Scope
+	(*EventProof)(nil),                 // 19: bcr.v1.EventProof
+	(*ConfirmHeadRequest)(nil),         // 20: bcr.v1.ConfirmHeadRequest
+	(*ConfirmHeadResponse)(nil),        // 21: bcr.v1.ConfirmHeadResponse
 }
 var file_bcr_v1_source_proto_depIdxs = []int32{
-	12, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
-	13, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	14, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
-	15, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
-	15, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
-	16, // 5: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
-	17, // 6: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
-	16, // 7: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
-	17, // 8: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
-	0,  // 9: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
-	2,  // 10: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
-	4,  // 11: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
-	6,  // 12: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
-	8,  // 13: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
-	10, // 14: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
-	18, // 15: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
-	1,  // 16: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
-	3,  // 17: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
-	5,  // 18: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
-	7,  // 19: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
-	9,  // 20: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
-	11, // 21: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
-	19, // 22: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
+	15, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	16, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
+	17, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
+	17, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
+	6,  // 5: bcr.v1.BatchPrepareClaimsRequest.requests:type_name -> bcr.v1.PrepareClaimRequest
+	7,  // 6: bcr.v1.BatchPrepareClaimsResponse.responses:type_name -> bcr.v1.PrepareClaimResponse
+	18, // 7: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
+	19, // 8: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
+	18, // 9: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
+	19, // 10: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
+	0,  // 11: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
+	2,  // 12: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
+	4,  // 13: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
+	6,  // 14: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
+	8,  // 15: bcr.v1.SourceService.BatchPrepareClaims:input_type -> bcr.v1.BatchPrepareClaimsRequest
+	10, // 16: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
+	12, // 17: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
+	20, // 18: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
+	1,  // 19: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
+	3,  // 20: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
+	5,  // 21: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
+	7,  // 22: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
+	9,  // 23: bcr.v1.SourceService.BatchPrepareClaims:output_type -> bcr.v1.BatchPrepareClaimsResponse
+	11, // 24: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
+	13, // 25: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
+	21, // 26: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_source_proto_init() }
@@ -835,7 +936,7 @@ func file_bcr_v1_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_source_proto_rawDesc), len(file_bcr_v1_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

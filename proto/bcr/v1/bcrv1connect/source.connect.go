@@ -43,6 +43,9 @@ const (
 	// SourceServicePrepareClaimProcedure is the fully-qualified name of the SourceService's
 	// PrepareClaim RPC.
 	SourceServicePrepareClaimProcedure = "/bcr.v1.SourceService/PrepareClaim"
+	// SourceServiceBatchPrepareClaimsProcedure is the fully-qualified name of the SourceService's
+	// BatchPrepareClaims RPC.
+	SourceServiceBatchPrepareClaimsProcedure = "/bcr.v1.SourceService/BatchPrepareClaims"
 	// SourceServiceProveEventsProcedure is the fully-qualified name of the SourceService's ProveEvents
 	// RPC.
 	SourceServiceProveEventsProcedure = "/bcr.v1.SourceService/ProveEvents"
@@ -62,6 +65,8 @@ type SourceServiceClient interface {
 	GetBlocks(context.Context, *v1.GetBlocksRequest) (*v1.GetBlocksResponse, error)
 	// Finds and proves a scope's events, and returns the EIP-712 data to sign.
 	PrepareClaim(context.Context, *v1.PrepareClaimRequest) (*v1.PrepareClaimResponse, error)
+	// Is PrepareClaim for many small claims, at a lower cost than one request for each.
+	BatchPrepareClaims(context.Context, *v1.BatchPrepareClaimsRequest) (*v1.BatchPrepareClaimsResponse, error)
 	// Proves a scope's events in one block against a checkpoint.
 	ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error)
 	// Proves the events of a scope that are not among the given positions.
@@ -105,6 +110,12 @@ func NewSourceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(sourceServiceMethods.ByName("PrepareClaim")),
 			connect.WithClientOptions(opts...),
 		),
+		batchPrepareClaims: connect.NewClient[v1.BatchPrepareClaimsRequest, v1.BatchPrepareClaimsResponse](
+			httpClient,
+			baseURL+SourceServiceBatchPrepareClaimsProcedure,
+			connect.WithSchema(sourceServiceMethods.ByName("BatchPrepareClaims")),
+			connect.WithClientOptions(opts...),
+		),
 		proveEvents: connect.NewClient[v1.ProveEventsRequest, v1.ProveEventsResponse](
 			httpClient,
 			baseURL+SourceServiceProveEventsProcedure,
@@ -128,13 +139,14 @@ func NewSourceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // sourceServiceClient implements SourceServiceClient.
 type sourceServiceClient struct {
-	getSource     *connect.Client[v1.GetSourceRequest, v1.GetSourceResponse]
-	getHeaders    *connect.Client[v1.GetHeadersRequest, v1.GetHeadersResponse]
-	getBlocks     *connect.Client[v1.GetBlocksRequest, v1.GetBlocksResponse]
-	prepareClaim  *connect.Client[v1.PrepareClaimRequest, v1.PrepareClaimResponse]
-	proveEvents   *connect.Client[v1.ProveEventsRequest, v1.ProveEventsResponse]
-	findOmissions *connect.Client[v1.FindOmissionsRequest, v1.FindOmissionsResponse]
-	confirmHead   *connect.Client[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse]
+	getSource          *connect.Client[v1.GetSourceRequest, v1.GetSourceResponse]
+	getHeaders         *connect.Client[v1.GetHeadersRequest, v1.GetHeadersResponse]
+	getBlocks          *connect.Client[v1.GetBlocksRequest, v1.GetBlocksResponse]
+	prepareClaim       *connect.Client[v1.PrepareClaimRequest, v1.PrepareClaimResponse]
+	batchPrepareClaims *connect.Client[v1.BatchPrepareClaimsRequest, v1.BatchPrepareClaimsResponse]
+	proveEvents        *connect.Client[v1.ProveEventsRequest, v1.ProveEventsResponse]
+	findOmissions      *connect.Client[v1.FindOmissionsRequest, v1.FindOmissionsResponse]
+	confirmHead        *connect.Client[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse]
 }
 
 // GetSource calls bcr.v1.SourceService.GetSource.
@@ -167,6 +179,15 @@ func (c *sourceServiceClient) GetBlocks(ctx context.Context, req *v1.GetBlocksRe
 // PrepareClaim calls bcr.v1.SourceService.PrepareClaim.
 func (c *sourceServiceClient) PrepareClaim(ctx context.Context, req *v1.PrepareClaimRequest) (*v1.PrepareClaimResponse, error) {
 	response, err := c.prepareClaim.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BatchPrepareClaims calls bcr.v1.SourceService.BatchPrepareClaims.
+func (c *sourceServiceClient) BatchPrepareClaims(ctx context.Context, req *v1.BatchPrepareClaimsRequest) (*v1.BatchPrepareClaimsResponse, error) {
+	response, err := c.batchPrepareClaims.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -208,6 +229,8 @@ type SourceServiceHandler interface {
 	GetBlocks(context.Context, *v1.GetBlocksRequest) (*v1.GetBlocksResponse, error)
 	// Finds and proves a scope's events, and returns the EIP-712 data to sign.
 	PrepareClaim(context.Context, *v1.PrepareClaimRequest) (*v1.PrepareClaimResponse, error)
+	// Is PrepareClaim for many small claims, at a lower cost than one request for each.
+	BatchPrepareClaims(context.Context, *v1.BatchPrepareClaimsRequest) (*v1.BatchPrepareClaimsResponse, error)
 	// Proves a scope's events in one block against a checkpoint.
 	ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error)
 	// Proves the events of a scope that are not among the given positions.
@@ -247,6 +270,12 @@ func NewSourceServiceHandler(svc SourceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(sourceServiceMethods.ByName("PrepareClaim")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sourceServiceBatchPrepareClaimsHandler := connect.NewUnaryHandlerSimple(
+		SourceServiceBatchPrepareClaimsProcedure,
+		svc.BatchPrepareClaims,
+		connect.WithSchema(sourceServiceMethods.ByName("BatchPrepareClaims")),
+		connect.WithHandlerOptions(opts...),
+	)
 	sourceServiceProveEventsHandler := connect.NewUnaryHandlerSimple(
 		SourceServiceProveEventsProcedure,
 		svc.ProveEvents,
@@ -275,6 +304,8 @@ func NewSourceServiceHandler(svc SourceServiceHandler, opts ...connect.HandlerOp
 			sourceServiceGetBlocksHandler.ServeHTTP(w, r)
 		case SourceServicePrepareClaimProcedure:
 			sourceServicePrepareClaimHandler.ServeHTTP(w, r)
+		case SourceServiceBatchPrepareClaimsProcedure:
+			sourceServiceBatchPrepareClaimsHandler.ServeHTTP(w, r)
 		case SourceServiceProveEventsProcedure:
 			sourceServiceProveEventsHandler.ServeHTTP(w, r)
 		case SourceServiceFindOmissionsProcedure:
@@ -304,6 +335,10 @@ func (UnimplementedSourceServiceHandler) GetBlocks(context.Context, *v1.GetBlock
 
 func (UnimplementedSourceServiceHandler) PrepareClaim(context.Context, *v1.PrepareClaimRequest) (*v1.PrepareClaimResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.SourceService.PrepareClaim is not implemented"))
+}
+
+func (UnimplementedSourceServiceHandler) BatchPrepareClaims(context.Context, *v1.BatchPrepareClaimsRequest) (*v1.BatchPrepareClaimsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.SourceService.BatchPrepareClaims is not implemented"))
 }
 
 func (UnimplementedSourceServiceHandler) ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error) {

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/base/credential"
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+type preparationBatch = batch[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
+
+// batchingSource sends concurrent calls of PrepareClaim through BatchPrepareClaims.
+type batchingSource struct {
+	bcrv1connect.SourceServiceClient
+	preparations batcher[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
+}
+
+func newBatchingSource(service bcrv1connect.SourceServiceClient) *batchingSource {
+	source := &batchingSource{SourceServiceClient: service}
+	source.preparations.maxCallCount, source.preparations.fullBytes = multiplex.MaxPreparedClaims, multiplex.MaxPreparedClaims*multiplex.MaxCallBytes
+	source.preparations.send = source.sendBatch
+	return source
+}
+
+// PrepareClaim repeats a call alone if its batch has no response for it, because the claim is large or something has failed.
+func (s *batchingSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	defer s.preparations.finishCall()
+	targetSize := s.preparations.startCall(ctx)
+	if targetSize < 2 || credential.GetSourceIssuer(ctx) != nil {
+		return s.SourceServiceClient.PrepareClaim(ctx, request)
+	}
+	if byteCount := proto.Size(request); byteCount <= multiplex.MaxCallBytes {
+		// The batch can outlive the call, after which the caller may modify its request.
+		if joined, results := s.preparations.joinBatch(ctx, proto.CloneOf(request), byteCount, targetSize); joined != nil {
+			if response, _, err := joined.waitForResult(ctx, results); err == nil {
+				return response, nil
+			}
+		}
+	}
+	return s.SourceServiceClient.PrepareClaim(ctx, request)
+}
+
+func (s *batchingSource) sendBatch(sent *preparationBatch) error {
+	ctx := context.WithValue(sent.ctx, progressKey{}, func(byteCount int) {
+		for _, caller := range sent.callers {
+			if reportProgress, isSet := caller.Value(progressKey{}).(progressFunc); isSet {
+				reportProgress(byteCount)
+			}
+		}
+	})
+	response, err := s.BatchPrepareClaims(ctx, &bcrv1.BatchPrepareClaimsRequest{Requests: sent.requests})
+	if err != nil || len(response.GetResponses()) != len(sent.requests) {
+		return err
+	}
+	for index, prepared := range response.GetResponses() {
+		if prepared.GetClaim() != nil {
+			sent.results[index] <- prepared
+		}
+	}
+	return nil
+}

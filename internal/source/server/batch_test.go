@@ -1,0 +1,36 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+func TestBatchPreparesOnlyTheSmallAndValidClaims(t *testing.T) {
+	fixture := newFixture(t, []ledger.Event{topicMatch}, slices.Repeat([]ledger.Event{topicMatch}, 100), nil)
+	requests := []*bcrv1.PrepareClaimRequest{fixture.newPrepareRequest(0), fixture.newPrepareRequest(1), {}, fixture.newPrepareRequest(2)}
+	for _, index := range []int{1, 3} {
+		requests[index].Claim.Authorization.Salt = fixture.scope.SourceID.Hex()
+	}
+	batch, err := fixture.BatchPrepareClaims(t.Context(), &bcrv1.BatchPrepareClaimsRequest{Requests: requests})
+	require.NoError(t, err)
+	require.Len(t, batch.GetResponses(), len(requests))
+	for index, actual := range batch.GetResponses() {
+		expected := new(bcrv1.PrepareClaimResponse)
+		if index%2 == 1 {
+			expected, err = fixture.PrepareClaim(t.Context(), requests[index])
+			require.NoError(t, err)
+		}
+		require.True(t, proto.Equal(expected, actual), "request %d", index)
+	}
+
+	_, err = fixture.BatchPrepareClaims(t.Context(), &bcrv1.BatchPrepareClaimsRequest{Requests: slices.Repeat(requests[:1], multiplex.MaxPreparedClaims+1)})
+	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
+}
