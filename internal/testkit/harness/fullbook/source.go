@@ -1,10 +1,12 @@
 package fullbook
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -52,15 +54,23 @@ type claimSource struct {
 	bcrv1connect.SourceServiceClient
 	generator *generator
 	planned   *Claim
-	record    *ClaimRecord
+	// mutex guards the times of proving in record, because the client repeats a silent call without canceling it.
+	mutex  sync.Mutex
+	record *ClaimRecord
+}
+
+// recordTime extends the interval of proving to the present.
+func (s *claimSource) recordTime() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.record.ProveEnd = s.generator.getElapsed()
+	s.record.ProveStart = cmp.Or(s.record.ProveStart, s.record.ProveEnd)
 }
 
 // PrepareClaim implements SourceService.
 func (s *claimSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	if s.record.ProveStart == 0 {
-		s.record.ProveStart = s.generator.getElapsed()
-	}
-	defer func() { s.record.ProveEnd = s.generator.getElapsed() }()
+	s.recordTime()
+	defer s.recordTime()
 	if s.planned.IsFalse {
 		return s.prepareFalseClaim(ctx, request)
 	}
