@@ -43,10 +43,11 @@ func printFullBook(output io.Writer, report *fullbook.Report) {
 		fmt.Fprintf(output, "leader\treplica %d in term %d, from %.1f s\n", leader.ReplicaID, leader.Term, leader.StartMs/1000)
 	}
 	for _, outage := range report.Outages {
-		fmt.Fprintf(output, "outage\t%s from %.1f s to %.1f s, answering from %.1f s\n", outage.URL, outage.StartMs/1000, outage.EndMs/1000, outage.AnsweringMs/1000)
+		fmt.Fprintf(output, "outage\t%s from %.1f s to %.1f s, answering from %.1f s; last refusal %q\n",
+			outage.URL, outage.StartMs/1000, outage.EndMs/1000, outage.AnsweringMs/1000, outage.Refusal)
 	}
 	for _, process := range report.Watchers {
-		fmt.Fprintf(output, "watchers\t%d at %s, at most %.0f ms behind\n", process.WatcherCount, process.URL, process.MaxLagMs)
+		fmt.Fprintf(output, "watchers\t%d at %s, at most %.0f ms behind, at %.1f s\n", process.WatcherCount, process.URL, process.MaxLagMs, process.MaxLagAtMs/1000)
 	}
 	printChecks(output, slices.Concat(report.Checks, report.CapacityChecks))
 	fmt.Fprintf(output, "cost\t%.0f µs of generator and client CPU for a claim, %.1f s for the check\n", report.GeneratorMicrosecondsPerClaim, report.CheckSeconds)

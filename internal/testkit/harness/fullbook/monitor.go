@@ -88,6 +88,7 @@ func (m *monitor) sampleReplica(ctx context.Context, replica bcrv1connect.Regist
 	return ReplicaSample{
 		Time: time.Since(m.startTime), ID: status.GetReplicaId(), Term: status.GetTerm(), AppliedIndex: status.GetCommitIndex(),
 		MissingBodies: status.GetMissingBodyCount(), IsReady: status.GetReady(), IsLeader: status.GetRole() == bcrv1.ReplicaRole_REPLICA_ROLE_LEADER,
+		Refusal: status.GetDetail(),
 	}
 }
 

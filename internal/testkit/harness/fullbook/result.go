@@ -89,6 +89,7 @@ type ReplicaSample struct {
 	Time                                  time.Duration
 	ID, Term, AppliedIndex, MissingBodies uint64
 	IsReady, IsLeader                     bool
+	Refusal                               string
 }
 
 // WatcherSample is the progress of the watchers of one process. Only Time is set if it did not answer.

@@ -72,6 +72,8 @@ type Outage struct {
 	WasLeader   bool    `json:"was_leader"`
 	// HasEnded is false if the replica was still out of service at EndMs.
 	HasEnded bool `json:"has_ended"`
+	// Refusal is the last reason that the replica gave for not being ready.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 func (o *observations) listLeaders() []Leader {
@@ -100,6 +102,7 @@ func (o *observations) listOutages() (outages []Outage) {
 			}
 			if isOut {
 				outage := &outages[len(outages)-1]
+				outage.Refusal = cmp.Or(sample.Refusal, outage.Refusal)
 				if outage.EndMs, outage.HasEnded = timeMs, isInService; sample.ID == 0 {
 					outage.AnsweringMs = timeMs
 				}
@@ -134,8 +137,9 @@ func checkReplicas(outages []Outage, crashCount int, lastSealMs float64) checker
 type WatcherProcess struct {
 	URL          string `json:"url"`
 	WatcherCount int    `json:"watcher_count"`
-	// MaxLagMs is the greatest age of the oldest claim that it had not counted.
-	MaxLagMs float64 `json:"max_lag_ms"`
+	// MaxLagMs is the greatest age of the oldest claim that it had not counted, which was at MaxLagAtMs.
+	MaxLagMs   float64 `json:"max_lag_ms"`
+	MaxLagAtMs float64 `json:"max_lag_at_ms"`
 }
 
 // trackWatchers returns how many of the registry's claims the slowest watcher of a process was done with.
@@ -152,7 +156,9 @@ func (o *observations) listWatcherProcesses() (processes []WatcherProcess) {
 		process, checked := WatcherProcess{URL: url}, o.trackWatchers(o.watchers[url])
 		for _, sample := range o.watchers[url] {
 			process.WatcherCount = max(process.WatcherCount, sample.WatcherCount)
-			process.MaxLagMs = max(process.MaxLagMs, latency.ToMilliseconds(o.claims.measureLag(checked.findValue(sample.Time), sample.Time)))
+			if lagMs := latency.ToMilliseconds(o.claims.measureLag(checked.findValue(sample.Time), sample.Time)); lagMs > process.MaxLagMs {
+				process.MaxLagMs, process.MaxLagAtMs = lagMs, latency.ToMilliseconds(sample.Time)
+			}
 		}
 		processes = append(processes, process)
 	}

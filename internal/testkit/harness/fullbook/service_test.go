@@ -68,6 +68,16 @@ func TestWatcherThatFallsBehindOrIsMissingIsAViolation(t *testing.T) {
 	require.Equal(t, 1, countViolations(0, 3, 2001))
 }
 
+func TestReportSaysWhenAWatcherLaggedAndWhyAReplicaWasOut(t *testing.T) {
+	observed := observeCluster(func(second int, replica *ReplicaSample, watchers *WatcherSample) {
+		if second > 20 && second <= 24 {
+			replica.IsReady, replica.Refusal, watchers.MinCheckedCount = false, "no leader", 2000
+		}
+	})
+	require.Equal(t, []WatcherProcess{{URL: "watchers", WatcherCount: 3, MaxLagMs: 3000, MaxLagAtMs: 24_000}}, observed.listWatcherProcesses())
+	require.Equal(t, []Outage{{URL: "replica", StartMs: 21_000, AnsweringMs: 21_000, EndMs: 25_000, WasLeader: true, HasEnded: true, Refusal: "no leader"}}, observed.listOutages())
+}
+
 func TestBacklogsCountFromTheLastSeal(t *testing.T) {
 	observed := observeCluster(func(second int, replica *ReplicaSample, watchers *WatcherSample) {
 		replica.AppliedIndex, replica.MissingBodies = uint64(100*max(second-2, 0)), uint64(max(47-second, 0))
