@@ -21,13 +21,13 @@ import {
   type ClaimPlan,
   type ClaimRequest,
   type ClaimTerms,
-  checkProvenEvents,
   getCoverageMinimums,
   getMaxAgeMs,
   isScopeUnclaimed,
   type PreparedClaim,
   prepareClaims,
   prepareWithFallbacks,
+  refuseOmission,
   requestPlan,
   resolveCoverageMinimums,
   resolveTerms,
@@ -109,7 +109,7 @@ export class Account {
     const terms = resolveTerms(request.wallet ?? account, request, requireField(context.limits, "limits"));
     const claims = await prepareWithFallbacks(source, async (candidate) => {
       const prepared = await prepareClaims(candidate, this.#createAuthorization(context), terms, planned, options);
-      for (const claim of prepared) await checkProvenEvents(this.client, claim, options);
+      for (const claim of prepared) refuseOmission(await findOmittedPosition(this.client, claim, options));
       return prepared;
     });
     const coverageMinimums = resolveCoverageMinimums(request);
@@ -129,11 +129,13 @@ export class Account {
    */
   async submitPlan(plan: ClaimPlan, options: SubmitOptions = {}): Promise<SubmitClaimResponse[]> {
     const { terms, claims } = plan;
-    await this.#checkStoredClaim(plan, options);
-    const resent = await this.resendStoredClaim(terms.wallet, options);
+    let state = await this.client.registry.getRegistry({}, options);
+    const earlier = await this.#loadRequest(terms.wallet, state);
+    if (earlier) await this.#checkStoredClaim(earlier, plan, state, options);
+    const resent = earlier && (await this.resendStoredClaim(terms.wallet, options));
     const seals = resent ? [resent] : [];
-    for (const claim of claims) {
-      const state = await this.client.registry.getRegistry({}, options);
+    for (const [index, claim] of claims.entries()) {
+      if (earlier || index > 0) state = await this.client.registry.getRegistry({}, options);
       if (!(await this.#isStillNeeded(claim, plan, options))) continue;
       const stored = {
         request: await this.#signClaim(claim, terms, state),
@@ -201,10 +203,13 @@ export class Account {
     return attestorEpoch !== 0n && (await this.client.registry.listSeries({}, options)).unfreezeEpoch > attestorEpoch;
   }
 
-  async #checkStoredClaim(plan: ClaimPlan, options: RetryOptions): Promise<void> {
-    const state = await this.client.registry.getRegistry({}, options);
-    const stored = await this.#loadRequest(plan.terms.wallet, state);
-    const claim = stored?.request.claim;
+  async #checkStoredClaim(
+    stored: StoredClaim,
+    plan: ClaimPlan,
+    state: GetRegistryResponse,
+    options: RetryOptions,
+  ): Promise<void> {
+    const { claim } = stored.request;
     if (!claim || isPartOfPlan(claim, plan) || (await this.#precedesUnfreeze(stored.request, options))) return;
     if (state.clockMs > requireField(claim.authorization, "authorization").expiryClockMs) return;
     if ((await this.#isRequestUnclaimed(stored, options)) && !(await this.#isSealed(claim, options)))
@@ -212,9 +217,12 @@ export class Account {
   }
 
   async #isStillNeeded(claim: PreparedClaim, plan: ClaimPlan, options: RetryOptions): Promise<boolean> {
-    if (!(await this.#isUnclaimed(claim.scope, plan, options))) return false;
-    await checkProvenEvents(this.client, claim, options);
-    return true;
+    const [isUnclaimed, omitted] = await Promise.all([
+      this.#isUnclaimed(claim.scope, plan, options),
+      findOmittedPosition(this.client, claim, options),
+    ]);
+    if (isUnclaimed) refuseOmission(omitted);
+    return isUnclaimed;
   }
 
   #isUnclaimed(scope: Scope, plan: ClaimPlan, options?: RetryOptions) {

@@ -1,6 +1,6 @@
 // The packed form of proven_members, and members_root. docs/formats.md specifies both.
 import { create } from "@bufbuild/protobuf";
-import { bytesToBigInt, bytesToHex, bytesToNumber, concat, type Hex, numberToBytes, sha256 } from "viem";
+import { concat, type Hex, numberToBytes, sha256 } from "viem";
 import { RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { type Event, EventSchema } from "./generated/bcr/v1/types_pb.js";
@@ -8,6 +8,9 @@ import { type Event, EventSchema } from "./generated/bcr/v1/types_pb.js";
 export const maxMemberCount = 10_000;
 const hashSize = 32;
 const maxDataPrefixSize = 256;
+const textDecoder = new TextDecoder();
+const hexDigits = new TextEncoder().encode("0123456789abcdef");
+const hexBuffer = new TextEncoder().encode("0x".padEnd(2 + 2 * maxDataPrefixSize));
 
 export interface Members {
   events: Event[];
@@ -18,25 +21,41 @@ export interface Members {
 
 class ByteReader {
   offset = 0;
+  readonly #view: DataView;
 
-  constructor(readonly bytes: Uint8Array) {}
+  constructor(readonly bytes: Uint8Array) {
+    this.#view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+  }
 
-  readBytes(size: number): Uint8Array {
+  /** Returns the offset of the next size bytes. */
+  #skipBytes(size: number): number {
     this.offset += size;
     if (this.offset > this.bytes.length) {
       throw new RegistryError(Reason.INVALID_PROOF, `proven_members is truncated at ${this.bytes.length} bytes`);
     }
-    return this.bytes.subarray(this.offset - size, this.offset);
+    return this.offset - size;
   }
 
-  readNumber = (size: number) => bytesToNumber(this.readBytes(size));
-  readHex = (size: number) => bytesToHex(this.readBytes(size));
+  readUint8 = () => this.#view.getUint8(this.#skipBytes(1));
+  readUint32 = () => this.#view.getUint32(this.#skipBytes(4));
+  readUint64 = () => this.#view.getBigUint64(this.#skipBytes(8));
+
+  /** viem's bytesToHex returns a string of one node for each byte, which the garbage collector then has to trace. */
+  readHex(size: number): string {
+    const start = this.#skipBytes(size);
+    for (let index = 0; index < size; index++) {
+      const byte = this.bytes[start + index];
+      hexBuffer[2 + 2 * index] = hexDigits[byte >> 4];
+      hexBuffer[3 + 2 * index] = hexDigits[byte & 15];
+    }
+    return textDecoder.decode(hexBuffer.subarray(0, 2 + 2 * size));
+  }
 }
 
 /** Decodes the members and computes their root. The registry verifies their proofs. */
 export function decodeMembers(provenMembers: Uint8Array): Members {
   const reader = new ByteReader(provenMembers);
-  const memberCount = provenMembers.length > 0 ? reader.readNumber(4) : 0;
+  const memberCount = provenMembers.length > 0 ? reader.readUint32() : 0;
   if (memberCount > maxMemberCount) {
     throw new RegistryError(Reason.TOO_MANY_MEMBERS, `proven_members has ${memberCount} members; the limit is ${maxMemberCount}`);
   }
@@ -53,10 +72,10 @@ export function decodeMembers(provenMembers: Uint8Array): Members {
 }
 
 function readEvent(reader: ByteReader): Event {
-  const position = { height: bytesToBigInt(reader.readBytes(8)), txIndex: reader.readNumber(4), logIndex: reader.readNumber(4) };
+  const position = { height: reader.readUint64(), txIndex: reader.readUint32(), logIndex: reader.readUint32() };
   const contract = reader.readHex(20);
-  const topicCount = reader.readNumber(1);
-  const dataLength = reader.readNumber(4);
+  const topicCount = reader.readUint8();
+  const dataLength = reader.readUint32();
   const topics = Array.from({ length: topicCount }, () => reader.readHex(hashSize));
   const dataPrefix = reader.readHex(Math.min(dataLength, maxDataPrefixSize));
   const dataRestHash = dataLength > maxDataPrefixSize ? reader.readHex(hashSize) : "";

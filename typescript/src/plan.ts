@@ -10,7 +10,7 @@ import { type Authorization, type Limits, type Scope, ScopeSchema } from "./gene
 import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
 import { decodeMembers, type Members, maxMemberCount } from "./members.js";
 import { defaultMaxAgeMs, encodeFilter, hashFilter } from "./policy.js";
-import { describeOmission, findOmittedPosition } from "./proven-events.js";
+import { describeOmission, type EventPosition } from "./proven-events.js";
 
 /** A claim locks the registry's min_bond for each so many bytes of its members and filter. */
 const bytesPerMinBond = 4096;
@@ -191,9 +191,8 @@ function checkReturnedScope(returned: Scope, requested: Scope): void {
   }
 }
 
-/** Throws MEMBERS_MISMATCH if claim omits an event that the registry holds. */
-export async function checkProvenEvents(client: Client, claim: PreparedClaim, options?: CallOptions): Promise<void> {
-  const omitted = await findOmittedPosition(client, claim, options);
+/** Throws MEMBERS_MISMATCH if findOmittedPosition has found one. */
+export function refuseOmission(omitted: EventPosition | undefined): void {
   if (omitted) throw createSourceError(describeOmission(omitted));
 }
 

@@ -4,7 +4,7 @@ import type { Client } from "./client.js";
 import type { Position, Scope } from "./generated/bcr/v1/types_pb.js";
 import type { Members } from "./members.js";
 
-type EventPosition = Pick<Position, "height" | "logIndex">;
+export type EventPosition = Pick<Position, "height" | "logIndex">;
 
 /** Returns the position of the first event in scope that the registry holds and members lacks. */
 export async function findOmittedPosition(
