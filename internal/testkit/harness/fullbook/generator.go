@@ -1,6 +1,7 @@
 package fullbook
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -196,8 +197,7 @@ func (g *generator) runBorrower(ctx context.Context, sealedIndexes chan<- int) {
 		if recordIndex >= len(g.result.Records) || wait.Sleep(ctx, scheduled-g.getElapsed()) != nil {
 			return
 		}
-		start := g.getElapsed()
-		if g.repeatCall(ctx, "claim", recordIndex, func() error { return g.sealClaim(ctx, recordIndex, start) }) {
+		if g.repeatCall(ctx, "claim", recordIndex, func() error { return g.sealClaim(ctx, recordIndex) }) {
 			g.sealedCount.Add(1)
 			sealedIndexes <- recordIndex
 		}
@@ -232,10 +232,11 @@ func (g *generator) repeatCall(ctx context.Context, step string, recordIndex int
 type recordKey struct{}
 
 // sealClaim makes the call of `bcr claim submit`, with an account that has no cached state.
-func (g *generator) sealClaim(ctx context.Context, recordIndex int, start time.Duration) error {
+func (g *generator) sealClaim(ctx context.Context, recordIndex int) error {
 	claimIndex, record := g.Part.getClaimIndex(recordIndex), &g.result.Records[recordIndex]
 	planned := &g.book.Claims[claimIndex]
-	*record = ClaimRecord{Start: start, CallStart: g.getElapsed()}
+	now := g.getElapsed()
+	*record = ClaimRecord{Start: cmp.Or(record.Start, now), CallStart: now}
 	account, source := client.NewAccount(g.client, g.keys[recordIndex].toECDSA()), &claimSource{generator: g, planned: planned, record: record}
 	seals, err := account.ClaimHistory(context.WithValue(ctx, recordKey{}, record), source, client.History{
 		Wallet: g.truth.getWallet(planned), Filter: g.truth.filters[planned.FilterIndex], IgnoresSeries: true,

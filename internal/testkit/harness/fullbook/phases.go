@@ -90,7 +90,7 @@ func listPhases(window time.Duration) []phaseDefinition {
 	}
 	return []phaseDefinition{
 		{"failed calls", func(c *course) (_, _ time.Duration) {
-			return c.Start, endIf(c.CallStart-c.Start >= minBackoff/2, c.CallStart)
+			return c.Start, endIf(c.CallStart > c.Start, c.CallStart)
 		}},
 		{"plan", func(c *course) (_, _ time.Duration) { return c.CallStart, c.ProveStart }},
 		{"prove", func(c *course) (_, _ time.Duration) { return c.ProveStart, c.ProveEnd }},
