@@ -22,14 +22,14 @@ const (
 	DateV020 = "2027-01-07"
 	DateV030 = "2027-01-08"
 	DateV040 = "2027-01-09"
-	DateV050 = "2027-01-10"
+	DateV060 = "2027-01-10"
 	// NewestDate is that of the last one.
-	NewestDate = DateV050
+	NewestDate = DateV060
 )
 
 // ListReleases returns the releases, oldest first. v0.1.0 had the policies of v0.2.0.
 func ListReleases() []Release {
-	return []Release{{"v0.2.0", DateV020}, {"v0.3.0", DateV030}, {"v0.4.0", DateV040}, {"v0.5.0", DateV050}}
+	return []Release{{"v0.2.0", DateV020}, {"v0.3.0", DateV030}, {"v0.4.0", DateV040}, {"v0.6.0", DateV060}}
 }
 
 // Catalog resolves the names of built-in policies. NAME@DATE always means the same filter on Chain, and each version

@@ -86,7 +86,7 @@ func TestProtocolsMatchTheReferenceTable(t *testing.T) {
 	}
 	additions, err := os.ReadFile("../../shared/testdata/lending-events-additions.md")
 	require.NoError(t, err)
-	retired, err := os.ReadFile("../../shared/testdata/lending-events-retired.md")
+	retired, err := os.ReadFile("testdata/retired-markets.md")
 	require.NoError(t, err)
 	var expected, listed []common.Address
 	for _, row := range regexp.MustCompile(`(?m)^\| (Aave|Spark|Compound|Morpho|Liquity|crvUSD).*`).FindAllStringSubmatch(string(content)+string(additions)+string(retired), -1) {

@@ -38,7 +38,7 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 	}
 	hasUsedV020, v020Err := hasUsedVersion(policy.DateV020)
 	hasUsedV030, v030Err := hasUsedVersion(policy.DateV030)
-	hasUsedV050, v050Err := hasUsedVersion(policy.DateV050)
+	hasUsedV060, v060Err := hasUsedVersion(policy.DateV060)
 	date, hasClaims := policy.DateV040, r.counters.LastSequence > 0
 	switch {
 	case hasUsedV030, hasClaims && len(r.series) > 0: // v0.2.0 had no series.
@@ -47,10 +47,10 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 		date = policy.DateV020
 	case hasClaims:
 		date = policy.DateV030
-	case hasUsedV050: // Only a series of the genesis can have registered it, because any command records the date first.
-		date = policy.DateV050
+	case hasUsedV060: // Only a series of the genesis can have registered it, because any command records the date first.
+		date = policy.DateV060
 	}
-	return date, cmp.Or(v020Err, v030Err, v050Err)
+	return date, cmp.Or(v020Err, v030Err, v060Err)
 }
 
 // recordPolicyDate must precede each command that can change the result of inferPolicyDate.

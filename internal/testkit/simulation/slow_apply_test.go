@@ -18,7 +18,7 @@ func TestKnownIssueSlowApplyIsReportedAsAStorageFailure(t *testing.T) {
 	slow.applyStalledUntil = c.now + applyDuration
 	c.requireWrite(leader)
 	reportsStorageFailure := func() bool { return apierror.ReasonOf(slow.process.status.Refusal) == apierror.StorageFailure }
-	require.True(t, c.runUntil(applyDuration, reportsStorageFailure), "the issue is fixed: remove its row from the README")
+	require.True(t, c.runUntil(applyDuration, reportsStorageFailure), "the issue is fixed: remove its row from docs/known-issues.md")
 	require.ErrorContains(t, slow.process.status.Refusal, "is stalled")
 	c.waitUntilReady(slow)
 }
