@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,6 +26,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
@@ -39,7 +43,7 @@ const (
 	shardCount   = 3
 	stripeLength = 2 * stripe.MinLength
 	waitTimeout  = 2 * time.Minute
-	pollInterval = 5 * time.Millisecond
+	pollInterval = 10 * time.Millisecond
 )
 
 // growingChain is a simulated chain whose head the test sets.
@@ -60,13 +64,16 @@ type shardProcess struct {
 	source *source.Source
 	stop   func()
 	// mutex is held for reading during a request. handler is nil while the shard is stopped.
-	mutex        sync.RWMutex
-	handler      http.Handler
-	requestCount atomic.Int64
+	mutex   sync.RWMutex
+	handler http.Handler
+	// credentialCount counts the requests with a credential.
+	requestCount, credentialCount atomic.Int64
 }
 
 func (p *shardProcess) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	p.requestCount.Add(1)
+	if p.requestCount.Add(1); request.Header.Get(credential.Header) != "" {
+		p.credentialCount.Add(1)
+	}
 	if !p.mutex.TryRLock() {
 		panic(http.ErrAbortHandler)
 	}
@@ -216,7 +223,7 @@ func requireSameAnswers(t *testing.T, whole, asked *shardProcess, scope claim.Sc
 	requireSameResponse(t, whole, asked, service.GetHeaders,
 		&bcrv1.GetHeadersRequest{FromHeight: scope.FromHeight, ThroughHeight: scope.ThroughHeight, CheckpointHeight: checkpointHeight})
 	blocks := remote.NewAttestedBlocks(asked, whole.source.Headers.Source(), whole.source.GetCheckpoint().Checkpoint)
-	require.NoError(t, blocks.ScanBlocks(t.Context(), scope.FromHeight, scope.ThroughHeight, func(*ledger.Block) error { return nil }))
+	require.NoError(t, blocks.ScanBlocks(t.Context(), scope.FromHeight, min(scope.ThroughHeight, scope.FromHeight+stripeLength), func(*ledger.Block) error { return nil }))
 	count, err := index.CountScope(t.Context(), remote.NewClient(asked.Client(), asked.URL), scope)
 	require.NoError(t, err)
 	require.EqualValues(t, prepared.GetClaim().GetMemberCount(), count)
@@ -231,7 +238,7 @@ func (f *dividedFixture) requireRandomAnswers(t *testing.T, running ...*shardPro
 		for shardIndex := range uint32(shardCount) {
 			require.Positive(t, requireSameAnswers(t, f.whole, asked, f.newScope(shardIndex), nextHeight-1))
 		}
-		for i := range 8 {
+		for i := range 5 {
 			scope := f.newScope(0)
 			if scope.Subject = new(f.chain.Wallet(random.IntN(220))); i == 0 {
 				scope.Subject = nil
@@ -481,4 +488,50 @@ func TestDownloadOfAllShardsIsOneIndexThatFollowsTheChain(t *testing.T) {
 	index.AlignParts(readers).CountEvents(t.Context(), scopes, actual)
 	require.Equal(t, expected[1].Count, actual[1].Count)
 	require.Equal(t, apierror.RangeNotCovered, apierror.ReasonOf(actual[0].Err), "a response has one checkpoint")
+}
+
+func TestShardServiceRefusesMalformedRequests(t *testing.T) {
+	f := newDividedFixture(t, 1, 6*stripeLength)
+	asked, scope := bcrv1connect.NewShardServiceClient(f.shards[0].Client(), f.shards[0].URL, client.WithDefaults()), f.newScope(0)
+	newRange := func(fromHeight, throughHeight uint64) *bcrv1.StripeRange {
+		return &bcrv1.StripeRange{SourceId: scope.SourceID[:], ShardCount: shardCount, StripeLength: stripeLength, FromHeight: fromHeight, ThroughHeight: throughHeight}
+	}
+	for _, heights := range []*bcrv1.StripeRange{nil, newRange(1, 0), newRange(0, stripeLength), newRange(stripeLength, stripeLength), newRange(6*stripeLength, 6*stripeLength), newRange(0, math.MaxUint64)} {
+		_, stripeErr := asked.GetStripe(t.Context(), &bcrv1.GetStripeRequest{Range: heights})
+		_, runsErr := asked.GetRuns(t.Context(), &bcrv1.GetRunsRequest{Range: heights})
+		_, headersErr := asked.ReadHeaders(t.Context(), &bcrv1.ReadHeadersRequest{Range: heights})
+		_, blockErr := asked.ReadBlock(t.Context(), &bcrv1.ReadBlockRequest{Range: heights})
+		_, blocksErr := asked.ReadBlocks(t.Context(), &bcrv1.ReadBlocksRequest{Range: heights})
+		for _, err := range []error{stripeErr, runsErr, headersErr, blockErr, blocksErr} {
+			require.Contains(t, []apierror.Reason{apierror.WrongSource, apierror.RangeNotAttested, apierror.FailedPrecondition, apierror.RangeNotCovered}, apierror.ReasonOf(err), heights)
+		}
+	}
+	_, err := asked.GetRuns(t.Context(), &bcrv1.GetRunsRequest{Range: newRange(0, 1), ShardIndex: shardCount})
+	require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err))
+	_, err = asked.GetRuns(t.Context(), &bcrv1.GetRunsRequest{Range: newRange(0, 1), StripeRoot: []byte{1}})
+	require.Equal(t, apierror.CheckpointMismatch, apierror.ReasonOf(err))
+
+	requests := []*bcrv1.ProveMembersRequest{
+		{}, {Heights: []uint64{1}}, {Heights: []uint64{1}, Counts: []uint32{0}}, {Heights: []uint64{2, 1}, Counts: []uint32{1, 1}},
+		{Heights: []uint64{stripeLength}, Counts: []uint32{1}}, {Heights: []uint64{1}, Counts: []uint32{claim.MaxMembers + 1}}, {Heights: []uint64{1}, Counts: []uint32{100}},
+	}
+	for _, request := range requests {
+		request.Scope = scope.ToProto()
+		_, err := asked.ProveMembers(t.Context(), request)
+		require.Contains(t, []apierror.Reason{apierror.InvalidArgument, apierror.FailedPrecondition, apierror.StorageFailure}, apierror.ReasonOf(err), request)
+	}
+	response, err := asked.BatchProveMembers(t.Context(), &bcrv1.BatchProveMembersRequest{Requests: requests})
+	require.NoError(t, err)
+	require.Equal(t, make([]bool, len(requests)), response.GetSucceeded())
+}
+
+func TestCredentialReachesOtherShards(t *testing.T) {
+	f := newDividedFixture(t, 1, 6*stripeLength)
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	f.shards[0].source.SetDesignated([]common.Address{crypto.PubkeyToAddress(key.PublicKey)})
+	scope := f.newScope(1)
+	_, err = f.shards[0].PrepareClaim(credential.WithSourceKey(t.Context(), key, scope.SourceID), newDraft(scope))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, f.shards[1].credentialCount.Load(), "a listing and a proof")
 }

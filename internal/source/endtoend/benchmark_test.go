@@ -1,4 +1,4 @@
-package server
+package endtoend
 
 import (
 	"math"
@@ -35,8 +35,9 @@ import (
 type runningSource struct {
 	urls       []string
 	httpClient *http.Client
-	services   []bcrv1connect.SourceServiceClient
-	chain      *simulated.Chain
+	// services[i][j] is how client i calls URL j. There is a client for each URL, which it prefers.
+	services [][]bcrv1connect.SourceServiceClient
+	chain    *simulated.Chain
 	// history is the whole chain under the transfer filter of the standard mix.
 	history claim.Scope
 	// wallets has the blocks of sampled wallets, longest first.
@@ -60,14 +61,21 @@ func connectRunningSource(b *testing.B) *runningSource {
 	s.httpClient, err = client.NewHTTPClient("")
 	require.NoError(b, err)
 	b.Cleanup(s.httpClient.CloseIdleConnections)
-	for _, url := range s.urls {
-		s.services = append(s.services, bcrv1connect.NewSourceServiceClient(s.httpClient, url, client.WithDefaults()))
+	for range s.urls {
+		services, err := client.NewSources(s.urls, "")
+		require.NoError(b, err)
+		if os.Getenv("BCR_BENCH_UNBATCHED") != "" { // As the TypeScript and JSON clients call.
+			for i, url := range s.urls {
+				services[i] = bcrv1connect.NewSourceServiceClient(s.httpClient, url, client.WithDefaults())
+			}
+		}
+		s.services = append(s.services, services)
 	}
 	config, err := simulated.GetPreset("medium")
 	require.NoError(b, err)
 	s.chain, err = simulated.New(config, nil)
 	require.NoError(b, err)
-	state, err := s.services[0].GetSource(b.Context(), &bcrv1.GetSourceRequest{})
+	state, err := s.services[0][0].GetSource(b.Context(), &bcrv1.GetSourceRequest{})
 	require.NoError(b, err)
 	identity, _, err := ledger.SourceFromProto(state.GetSource())
 	require.NoError(b, err)
@@ -150,12 +158,12 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 	for range concurrency {
 		callers.Go(func() {
 			for i := int(startedCount.Add(1)) - 1; i < b.N; i = int(startedCount.Add(1)) - 1 {
-				start, service := time.Now(), s.services[i%len(s.services)]
+				start, urlIndex := time.Now(), uint32(i%len(s.urls))
 				if s.isDirect {
 					subject := common.HexToAddress(requests[i].GetClaim().GetScope().GetSubject())
-					service = s.services[segment.SelectShard(&subject, uint32(len(s.services)))]
+					urlIndex = segment.SelectShard(&subject, uint32(len(s.urls)))
 				}
-				response, err := service.PrepareClaim(b.Context(), requests[i])
+				response, err := s.services[i%len(s.urls)][urlIndex].PrepareClaim(b.Context(), requests[i])
 				if latencies[i] = time.Since(start); !assert.NoError(b, err) {
 					return
 				}
@@ -173,8 +181,8 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 
 // BenchmarkRunningSource prepares claims through HTTP. Give it a count, such as -benchtime 20000x.
 func BenchmarkRunningSource(b *testing.B) {
-	const concurrency = 512
 	s := connectRunningSource(b)
+	concurrency := 64 * len(s.urls)
 	b.Run("mix", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
 	b.Run("empty", func(b *testing.B) { s.measureClaims(b, concurrency, func(int, int) int { return 0 }) })
 	b.Run("large", func(b *testing.B) { s.measureClaims(b, 1, func(int, int) int { return claim.MaxMembers }) })
