@@ -62,7 +62,7 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		return err
 	}
 	indexes := &IndexSet{}
-	for _, location := range host.IndexLocations {
+	for _, location := range listDistinctLocations(host.IndexLocations) {
 		opened, closeIndex, err := remote.Open(ctx, httpClient, location)
 		if err != nil {
 			return fmt.Errorf("open index %s: %w", location, err)
@@ -111,6 +111,16 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		group.Go(func() error { return hosted.Run(ctx) })
 	}
 	return group.Wait()
+}
+
+// listDistinctLocations keeps the first of equal locations, because a repetition would only count every claim again.
+func listDistinctLocations(locations []string) (distinct []string) {
+	for _, location := range locations {
+		if !slices.Contains(distinct, location) {
+			distinct = append(distinct, location)
+		}
+	}
+	return distinct
 }
 
 // newReporters returns a Reporter for each key, or a single one if no watcher has a key.
