@@ -52,12 +52,13 @@ func (l *leadership) adjustSlack(now time.Duration) {
 	// A replica stays ready up to four times this lag, and becomes ready again at this one.
 	minLagCount := l.core.getMaxLagBytes() / 4 / l.core.getMeanEntryBytes()
 	l.getFollower(l.core.config.ID).appliedIndex = l.core.state.applied.Index
+	isLoaded := s.peakRate > float64(minLagCount) // No healthy replica lags behind a slower log.
 	s.maxRate = 0
 	for _, id := range l.core.state.membership.GetVoters() {
 		voter := l.getFollower(id)
 		isBusy := voter.startAppliedIndex != 0 && voter.startAppliedIndex+minLagCount < s.startIndex && voter.appliedIndex+minLagCount < log.CommitIndex
 		rate := (float64(voter.appliedIndex) - float64(voter.startAppliedIndex)) / seconds
-		if isBusy && rate > minHealthyRateShare*s.peakRate {
+		if isLoaded && isBusy && rate > minHealthyRateShare*s.peakRate {
 			s.limitRate(rate, float64(log.CommitIndex-voter.appliedIndex)/rate)
 		}
 		voter.startAppliedIndex = voter.appliedIndex

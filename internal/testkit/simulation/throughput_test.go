@@ -151,3 +151,19 @@ func TestRestartedFollowerReturnsAtTheHighestLoad(t *testing.T) {
 	require.True(t, c.runUntil(10*time.Second, followers[0].isReady))
 	t.Log("ready after", c.now-startTime)
 }
+
+func TestSlowFollowerOfAnIdleClusterDelaysNoWrite(t *testing.T) {
+	c := newCluster(t, *firstSeed, 5)
+	c.limits = scaledLimits
+	c.limits.BatchBytes = 1 // Each Apply has one entry, so the follower's progress is steady.
+	c.startHosts()
+	leader, followers := c.getRoles()
+	followers[0].extraEntryApplyDelay = clock.TickInterval
+	for range 1000 {
+		c.proposeTransfer(leader)
+	}
+	c.runFor(35 * time.Second)
+	require.Greater(t, leader.getStatus().AppliedIndex, followers[0].getStatus().AppliedIndex+900)
+	longest, _ := c.measureWriteGap(leader, 3*time.Second)
+	require.Zero(t, longest)
+}
