@@ -54,6 +54,11 @@ func (l *leadership) getWindowDuration() time.Duration {
 	return l.appliedBytes.period + min(l.meter.GetExtension(), l.appliedBytes.period/2)
 }
 
+// isWindowInUse reports whether more log is uncommitted than the smallest window holds.
+func (l *leadership) isWindowInUse() bool {
+	return l.core.log.GetSizeAfter(l.core.log.CommitIndex) >= l.core.config.Limits.ApplyBacklogBytes
+}
+
 // getNextAppendTime returns when the next batch of normal commands is due. While commits are slow, the window is
 // spread over its period: appended at once, it would also commit at once, and Apply would alternate between idling
 // and lagging.
@@ -62,7 +67,7 @@ func (l *leadership) getNextAppendTime() time.Duration {
 	if l.queues[pb.Queue_QUEUE_NORMAL].bytes < l.getMaxAppendBytes() { // A full batch cannot grow.
 		earliest = l.lastAppendAt + l.core.pacer.scaleInterval(appendInterval)
 	}
-	if l.core.log.GetSizeAfter(l.core.log.CommitIndex) >= l.core.config.Limits.ApplyBacklogBytes {
+	if l.isWindowInUse() {
 		earliest = max(earliest, l.pacedUntil)
 	}
 	return max(earliest, l.slack.throttledUntil)

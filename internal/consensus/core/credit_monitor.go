@@ -74,8 +74,12 @@ func (m *creditMonitor) handleLeader(leaderID, term uint64) {
 }
 
 func (m *creditMonitor) handleAppliedTick(tick *pb.Tick) {
-	if tick.GetCreditMs() > 0 && tick.GetStartDelayMs() <= uint64(maxTimelyStartDelay.Milliseconds()) {
-		m.creditedAt = m.core.environment.Now()
+	now, maxStartDelay := m.core.environment.Now(), maxTimelyStartDelay
+	if m.receivedBytes.getSum(now) > float64(2*m.core.config.Limits.ApplyBacklogBytes) {
+		maxStartDelay += m.core.config.ElectionTimeout // A busy leader's ticks also wait for its window.
+	}
+	if tick.GetCreditMs() > 0 && tick.GetStartDelayMs() <= uint64(maxStartDelay.Milliseconds()) {
+		m.creditedAt = now
 		m.lostTime = max(m.lostTime-time.Duration(tick.GetCreditMs())*time.Millisecond/creditsPerLoss, 0)
 	}
 }

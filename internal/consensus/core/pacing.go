@@ -68,8 +68,8 @@ func (c *Core) suppressMessage(message *raftpb.Message) bool {
 		return !message.GetReject() && c.pacer.suppressAcknowledgement(acknowledgement{term: message.GetTerm(), index: message.GetIndex()})
 	case raftpb.MsgHeartbeat:
 		// Ticks serve as heartbeats for as long as the follower acknowledges the latest. One that is behind learns that
-		// only from heartbeats. A context marks a read round.
-		return c.leadership != nil && len(message.GetContext()) == 0 &&
+		// only from heartbeats. They also carry the commit index past queued appends. A context marks a read round.
+		return c.leadership != nil && len(message.GetContext()) == 0 && !c.leadership.isWindowInUse() &&
 			c.environment.Now()-c.leadership.getFollower(message.GetTo()).caughtUpAt < c.config.ElectionTimeout/3
 	default:
 		return false

@@ -22,7 +22,7 @@ const (
 // A replica that lags throughout a slackInterval works at its capacity, which the leader thus learns. If that is at least
 // minHealthyRateShare of the recent peak, the leader appends normal commands more slowly until the replica has caught up. The
 // commands that queue meanwhile then raise the peak toward the majority's capacity, which disqualifies a replica that is really slow.
-// The limit is a rate, so a replica that stalls stops no write. See journal/flow-control.md.
+// The limit is a rate, so a replica that stalls stops no write. See journal/rate-of-the-log.md.
 type slack struct {
 	// The current interval began at startedAt, with the commit index startIndex.
 	startedAt  time.Duration

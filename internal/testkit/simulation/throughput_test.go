@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/consensus/clock"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
 const (
@@ -58,10 +59,10 @@ func (m *loadMeter) requireLoad(duration time.Duration, expected loadResult, rea
 	require.NotEmpty(m.t, m.latencies)
 	slices.Sort(m.latencies)
 	actual := loadResult{float64(len(m.latencies)) * loadScale / transfersPerClaim / duration.Seconds(), m.latencies[len(m.latencies)*99/100]}
-	m.t.Logf("%.0f claims a second, p99 %v", actual.claimsPerSecond, actual.p99Latency.Round(time.Millisecond))
+	m.t.Logf("%.0f claims a second, p99 %v, clock %v", actual.claimsPerSecond, actual.p99Latency.Round(time.Millisecond), m.getClock()-startClock)
 	require.Greater(m.t, actual.claimsPerSecond, expected.claimsPerSecond)
 	require.Less(m.t, actual.p99Latency, expected.p99Latency)
-	require.Greater(m.t, m.getClock()-startClock, duration*95/100-clock.TickInterval) // Credit arrives in ticks.
+	require.Greater(m.t, m.getClock()-startClock, duration*9/10) // Credit arrives in bursts, which are large beside duration.
 	require.Len(m.t, m.leaders, termCount)
 }
 
@@ -91,6 +92,29 @@ func TestThreeZonesKeepTheLocalCapacity(t *testing.T) {
 			meter.requireLoad(4*time.Second, expected, c.hosts)
 		})
 	}
+}
+
+// Between zones, a TCP window limits each connection, and the fastest one completes the leader's majority.
+func TestRemoteReplicasWithSlowerConnectionsStayReady(t *testing.T) {
+	c := startScaledCluster(t, getWANLatency, baseCapacity)
+	leader, followers := c.getRoles()
+	entryDelays, busyUntil := map[uint64]time.Duration{}, map[uint64]time.Duration{}
+	for _, follower := range followers {
+		if follower.id%3 != leader.id%3 {
+			entryDelays[follower.id] = getEntryDelay(10_000 - 1000*min(len(entryDelays), 1))
+		}
+	}
+	c.intercept = func(sent envelope) bool {
+		if sent.lane != lanes.Log || entryDelays[sent.to] == 0 {
+			return false
+		}
+		busyUntil[sent.to] = max(busyUntil[sent.to], c.now) + entryDelays[sent.to]*time.Duration(len(decodeRaftMessage(t, sent).GetEntries()))
+		c.scheduleEvent(busyUntil[sent.to]-c.now, func() { c.scheduleArrival(sent) })
+		return true
+	}
+	meter := c.startLoadMeter(11_000)
+	c.runFor(6 * time.Second)
+	meter.requireLoad(12*time.Second, loadResult{claimsPerSecond: 8000, p99Latency: 5100 * time.Millisecond}, c.hosts)
 }
 
 func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
