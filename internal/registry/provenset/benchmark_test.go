@@ -25,8 +25,8 @@ func readCPUMicroseconds(b *testing.B) float64 {
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
 }
 
-// BenchmarkRebuild reports the CPU time to index a wallet with one claim, which stays separate, and with a second and equal one,
-// whose members are all merged.
+// BenchmarkRebuild reports the CPU time to index a wallet with one claim, which stays separate, with a second and equal one, whose
+// members are all merged, and with a third.
 func BenchmarkRebuild(b *testing.B) {
 	decompressBody := func(body registry.Body) (claim.Members, error) { return bodycodec.DecompressBody(body.Inline) }
 	for _, size := range []struct{ memberCount, walletCount int }{{0, 5000}, {20, 5000}, {2000, 100}} {
@@ -35,7 +35,7 @@ func BenchmarkRebuild(b *testing.B) {
 			state.Chain.AddBlock(slices.Repeat([]ledger.Event{ledgertest.NewEvent(registrytest.Liquidation, registrytest.DeriveWallet(index))}, size.memberCount)...)
 		}
 		state.AddBlocks(1)
-		for claimCount := 1; claimCount <= 2; claimCount++ {
+		for claimCount := 1; claimCount <= 3; claimCount++ {
 			for index := range size.walletCount {
 				statement := state.NewClaim(uint64(index), uint64(index))
 				statement.Subject = new(registrytest.DeriveWallet(index))

@@ -62,6 +62,61 @@ func TestFirstClaimsAndRenewalsNeedNoBody(t *testing.T) {
 	require.Equal(t, 600, f.countPositions(registrytest.Liquidation, repayment))
 }
 
+func TestRepeatedMembersAreMergedOnce(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlocks(1, liquidation, liquidation, ledgertest.NewEvent(repayment, registrytest.Borrower))
+	for index := range 5 {
+		f.missingBodies[f.sealPrefixes(registrytest.Liquidation, repayment)[0].ID] = index >= 2
+	}
+	f.updateSet()
+	require.Equal(t, 2, f.countPositions(registrytest.Liquidation), "no claim is pending")
+}
+
+func TestRepeatedMembersCountAgainAfterAnUnfreeze(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlocks(1)
+	f.AddBlocks(1, liquidation, liquidation)
+	f.Seal(f.NewClaim(0, 1))
+	f.Seal(f.NewClaim(0, 1))
+	f.Freeze()
+	f.Unfreeze(0)
+	f.AddBlocks(1)
+	f.updateSet()
+	require.Zero(t, f.countPositions(registrytest.Liquidation))
+	f.Seal(f.NewClaim(0, 1))
+	f.updateSet()
+	require.Equal(t, 2, f.countPositions(registrytest.Liquidation))
+}
+
+func TestEarlierViewKeepsTheMembersOfAClaimThatIsMergedLate(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlocks(3, liquidation, liquidation)
+	f.Seal(f.NewClaim(0, 0))
+	f.missingBodies[f.Seal(f.NewClaim(0, 1)).ID] = true
+	earlier := f.View()
+	earlier.Retain()
+	defer earlier.Release()
+	f.Seal(f.NewClaim(0, 2))
+	f.updateSet()
+	clear(f.missingBodies)
+	require.NoError(t, f.set.MergePending(f.View()))
+	events, err := f.set.ListEvents(earlier, f.newQuery(f.NewFilter(registrytest.Liquidation)))
+	require.NoError(t, err)
+	require.Len(t, events, 4)
+}
+
+func TestQueryThatMeetsDamageIsAnsweredFromTheClaims(t *testing.T) {
+	const eventCount = 8000
+	f := newFixture(t)
+	f.AddBlocks(2, slices.Repeat([]ledger.Event{liquidation}, eventCount/2)...)
+	f.sealPrefixes(registrytest.Liquidation)
+	f.updateSet()
+	f.openSet(f.fs)
+	require.Positive(t, f.damageTables(0.5)) // The progress is in the first block, which stays intact.
+	f.updateSet()
+	require.Equal(t, eventCount, f.countPositions(registrytest.Liquidation))
+}
+
 func TestClaimWhoseKindsAQueryNeededIsMerged(t *testing.T) {
 	f := newFixture(t)
 	f.AddBlocks(1, liquidation, liquidation, ledgertest.NewEvent(repayment, registrytest.Borrower))

@@ -1,6 +1,7 @@
 package provenset
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -118,6 +119,8 @@ func (c *cursor) close() { c.store.guard.Fail(c.iterator.Close()) }
 
 // seekKey moves to the first key from target on that has its prefix, and reports whether there is one.
 func (c *cursor) seekKey(target []byte) bool { return c.checkMove(c.iterator.SeekPrefixGE(target)) }
+
+func (c *cursor) hasKey(key []byte) bool { return c.seekKey(key) && bytes.Equal(c.iterator.Key(), key) }
 
 func (c *cursor) nextKey() bool { return c.checkMove(c.iterator.Next()) }
 

@@ -116,8 +116,14 @@ func (u *updater) addClaim(outline *registry.ClaimOutline) error {
 		u.putValue(separateTable.makeOutlineKey(outline), encodeOutline(outline))
 		return nil
 	}
+	rootKey := makeRootKey(outline)
+	if u.reader.hasKey(rootKey) { // An earlier claim has merged the same members.
+		return nil
+	}
 	isMerged, err := u.mergeClaim(outline)
-	if !isMerged {
+	if isMerged {
+		u.putValue(rootKey, nil)
+	} else {
 		u.putValue(pendingTable.makeOutlineKey(outline), encodeOutline(outline))
 	}
 	return err
@@ -179,7 +185,7 @@ func (s *Set) MergePending(view *registry.View) error {
 // mergeStoredClaim merges a claim if it is still in outlines and its body is available.
 func (u *updater) mergeStoredClaim(outlines table, outline *registry.ClaimOutline) error {
 	key := outlines.makeOutlineKey(outline)
-	if err := u.beginChange(outline.Wallet); err != nil || !u.reader.seekKey(key) || !bytes.Equal(u.reader.iterator.Key(), key) {
+	if err := u.beginChange(outline.Wallet); err != nil || !u.reader.hasKey(key) {
 		return err
 	}
 	outline, err := u.reader.readOutline() // A request may be older than the store.
