@@ -110,10 +110,11 @@ func (r *claimRun) prepareClaim(ctx context.Context, statement *claim.Claim, req
 		prepared.FromHeight = statement.FromHeight
 		return preparation{prepared, response.GetProvenMembers()}, checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
 	}
-	prepared, source, err := CallSourcesWithTimeout(ctx, r.sources, searchBlockCount, prepareWith)
+	sources := r.sources.selectShardOf(statement.Subject)
+	prepared, source, err := CallSourcesWithTimeout(ctx, sources, searchBlockCount, prepareWith)
 	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(r.client.config.RetryTimeout)
 	for isSourceBusyOrBehind(err) && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
-		prepared, source, err = CallSourcesWithTimeout(ctx, r.sources, searchBlockCount, prepareWith)
+		prepared, source, err = CallSourcesWithTimeout(ctx, sources, searchBlockCount, prepareWith)
 	}
 	if err != nil {
 		return nil, source, err

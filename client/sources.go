@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 	"github.com/wuyan-lending/bcr/internal/urllist"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -35,6 +38,7 @@ type Source struct {
 	bcrv1connect.SourceServiceClient
 	// URL is empty unless NewSources created the client. Name identifies the source without the secrets of its URL.
 	URL, Name string
+	urlHash   uint64
 	health    *sourceHealth
 	// guard is shared by the results of one call of NewSources, and is otherwise nil.
 	guard *urllist.Guard
@@ -102,7 +106,7 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 		if err != nil {
 			return nil, fmt.Errorf("source %w", err)
 		}
-		source := Source{SourceServiceClient: newSourceClient(httpClient, url), URL: url, Name: url}
+		source := Source{SourceServiceClient: &shardDirectory{SourceServiceClient: newSourceClient(httpClient, url)}, URL: url, Name: url, urlHash: shardhash.HashURL(url)}
 		if secret.IsPossiblySecret(url) {
 			source.Name = parsed.Scheme + "://" + parsed.Host
 		}
@@ -246,7 +250,11 @@ func (s *SourceSet) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksReque
 
 // PrepareClaim implements SourceService.
 func (s *SourceSet) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	return callMethod(ctx, s, searchBlockCount, Source.PrepareClaim, request)
+	var subject *common.Address
+	if text := request.GetClaim().GetScope().GetSubject(); text != "" {
+		subject = new(common.HexToAddress(text)) // Any source refuses a malformed one.
+	}
+	return callMethod(ctx, s.selectShardOf(subject), searchBlockCount, Source.PrepareClaim, request)
 }
 
 // BatchPrepareClaims implements SourceService.

@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 )
 
 // HeightRange is an inclusive range of heights.
@@ -65,10 +67,7 @@ func (s Shard) Contains(subject *common.Address) bool {
 	return SelectShard(subject, s.Count) == s.Index
 }
 
-// SelectShard uses the low bits of the hash, because the high bits select the partition and the slot.
+// SelectShard returns the index of the shard that has the scopes of subject.
 func SelectShard(subject *common.Address, shardCount uint32) uint32 {
-	if subject == nil || shardCount <= 1 {
-		return 0
-	}
-	return uint32(HashAddress(subject)) % shardCount
+	return shardhash.SelectShard(subject, shardCount)
 }

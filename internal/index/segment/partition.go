@@ -6,8 +6,9 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 )
 
 // The high bits of an address's hash select its partition. A partition is a hash table of slots and then the records,
@@ -32,7 +33,7 @@ const (
 )
 
 // HashAddress returns the hash that selects an address's shard, partition and home slot.
-func HashAddress(address *common.Address) uint64 { return xxhash.Sum64(address[:]) }
+func HashAddress(address *common.Address) uint64 { return shardhash.HashAddress(address) }
 
 // ComputePartitionBits returns log2 of the partition count of a segment with postingCount postings.
 func ComputePartitionBits(postingCount uint64) uint64 {

@@ -89,6 +89,9 @@ func (s *service) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.Ge
 		Source:      s.source.GetIdentity().ToProto(s.source.GetAttestors()),
 		StallReason: s.source.GetStallReason(),
 	}
+	if s.source.Peers != nil {
+		response.ShardCount, response.ShardUrlHashes = s.source.Headers.GetLayout().ShardCount, s.source.Peers.URLHashes
+	}
 	if checkpoint := s.source.GetCheckpoint(); checkpoint != nil {
 		head, err := s.source.Headers.ReadHeader(checkpoint.Height)
 		if err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
@@ -306,6 +307,10 @@ func TestMissingShardFailsOnlyClaimsThatNeedIt(t *testing.T) {
 
 func TestReplicaReplacesMissingShard(t *testing.T) {
 	f := newDividedFixture(t, 2, 8*stripeLength)
+	described, err := f.shards[0].GetSource(t.Context(), &bcrv1.GetSourceRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, shardCount, described.GetShardCount())
+	require.Equal(t, shardhash.HashURL(f.shards[4].URL), described.GetShardUrlHashes()[4])
 	f.shards[1].stop()
 	f.shards[2].stop()
 	f.requireRandomAnswers(t, f.shards[0], f.shards[4])

@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
 	"github.com/wuyan-lending/bcr/internal/index"
@@ -42,6 +43,8 @@ const (
 type Peers struct {
 	// HTTPClient reaches the URLs of the peers.
 	HTTPClient connect.HTTPClient
+	// URLHashes has the result of shardhash.HashURL for each URL.
+	URLHashes []uint64
 
 	sourceID common.Hash
 	layout   stripe.Layout
@@ -72,6 +75,7 @@ func NewPeers(sourceID common.Hash, layout stripe.Layout, urls []string, caCerti
 	}
 	urlsByShard := make([][]string, shardCount)
 	for i, url := range urls {
+		peers.URLHashes = append(peers.URLHashes, shardhash.HashURL(url))
 		urlsByShard[i%shardCount] = append(urlsByShard[i%shardCount], url)
 		peers.servicesByURL[url] = bcrv1connect.NewShardServiceClient(peers.HTTPClient, url,
 			client.WithDefaults(), connect.WithCodec(protosize.Responses), connect.WithReadMaxBytes(maxResponseBytes))

@@ -65,9 +65,14 @@ type GetSourceResponse struct {
 	// The header at the checkpoint's height.
 	Head *Header `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	// Why the source makes no progress; empty if it does.
-	StallReason   string `protobuf:"bytes,4,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StallReason string `protobuf:"bytes,4,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	// 0 unless the source is a shard.
+	ShardCount uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The first 8 bytes, big-endian, of the SHA-256 of each peer's URL without a final slash. Peer i serves shard i modulo
+	// shard_count. A subject's shard, which prepares its claims fastest, is the low 32 bits of its XXH64 modulo shard_count.
+	ShardUrlHashes []uint64 `protobuf:"fixed64,6,rep,packed,name=shard_url_hashes,json=shardUrlHashes,proto3" json:"shard_url_hashes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetSourceResponse) Reset() {
@@ -126,6 +131,20 @@ func (x *GetSourceResponse) GetStallReason() string {
 		return x.StallReason
 	}
 	return ""
+}
+
+func (x *GetSourceResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *GetSourceResponse) GetShardUrlHashes() []uint64 {
+	if x != nil {
+		return x.ShardUrlHashes
+	}
+	return nil
 }
 
 type GetHeadersRequest struct {
@@ -791,14 +810,17 @@ var File_bcr_v1_source_proto protoreflect.FileDescriptor
 const file_bcr_v1_source_proto_rawDesc = "" +
 	"\n" +
 	"\x13bcr/v1/source.proto\x12\x06bcr.v1\x1a\x15bcr/v1/attestor.proto\x1a\x12bcr/v1/types.proto\"\x12\n" +
-	"\x10GetSourceRequest\"\xc6\x01\n" +
+	"\x10GetSourceRequest\"\x91\x02\n" +
 	"\x11GetSourceResponse\x120\n" +
 	"\x06source\x18\x01 \x01(\v2\x18.bcr.v1.SourceDescriptorR\x06source\x128\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +
 	"checkpoint\x12\"\n" +
 	"\x04head\x18\x03 \x01(\v2\x0e.bcr.v1.HeaderR\x04head\x12!\n" +
-	"\fstall_reason\x18\x04 \x01(\tR\vstallReason\"\x88\x01\n" +
+	"\fstall_reason\x18\x04 \x01(\tR\vstallReason\x12\x1f\n" +
+	"\vshard_count\x18\x05 \x01(\rR\n" +
+	"shardCount\x12(\n" +
+	"\x10shard_url_hashes\x18\x06 \x03(\x06R\x0eshardUrlHashes\"\x88\x01\n" +
 	"\x11GetHeadersRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12%\n" +

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+// shardedSource names urls as the peers of a source of two shards.
+type shardedSource struct {
+	bcrv1connect.UnimplementedSourceServiceHandler
+	urls []string
+}
+
+func (s *shardedSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
+	response := &bcrv1.GetSourceResponse{ShardCount: 2}
+	for _, url := range s.urls {
+		response.ShardUrlHashes = append(response.ShardUrlHashes, shardhash.HashURL(url+"/"))
+	}
+	return response, nil
+}
+
+func TestOnlyFirstSourceSelectsShardOfSubject(t *testing.T) {
+	served, servers, urls := make([]shardedSource, 5), make([]*httptest.Server, 5), make([]string, 5)
+	for i := range served {
+		_, handler := bcrv1connect.NewSourceServiceHandler(&served[i])
+		servers[i] = httptest.NewUnstartedServer(handler)
+		urls[i] = "http://" + servers[i].Listener.Addr().String()
+	}
+	served[0].urls = []string{urls[0], urls[4], urls[2], urls[3]}
+	served[1].urls = []string{urls[1], urls[1]} // A fallback of another operator claims every shard.
+	for _, server := range servers {
+		server.Start()
+		t.Cleanup(server.Close)
+	}
+	sources, err := NewSources(urls, "")
+	require.NoError(t, err)
+	set := NewSourceSet(sources...)
+	listOrder := func(shardIndex uint32) (order []int) {
+		var subject common.Address
+		for shardhash.SelectShard(&subject, 2) != shardIndex {
+			subject[0]++
+		}
+		for _, source := range set.selectShardOf(&subject).ListSources() {
+			order = append(order, slices.Index(urls, source.URL))
+		}
+		return order
+	}
+	require.Equal(t, []int{0, 1, 2, 3, 4}, listOrder(1))
+	for _, source := range sources {
+		_, err := source.GetSource(t.Context(), &bcrv1.GetSourceRequest{})
+		require.NoError(t, err)
+	}
+	require.Equal(t, []int{0, 2, 1, 3, 4}, listOrder(0))
+	require.Equal(t, []int{3, 4, 0, 1, 2}, listOrder(1))
+}
