@@ -1,5 +1,7 @@
 # Proving and uploading members
 
+[The source's CPU time for a claim](proving-cost.md) has the format of the tables that replaced this one.
+
 ## Problem
 
 In `end-to-end.json`, v0.2.0's source spent 14,340 µs of CPU on a claim, because it read and hashed each member's whole block.
