@@ -109,7 +109,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if target.cores, err = affinity.AssignCores(config.ReplicaCount, config.CoresPerReplica); err != nil {
 		return err
 	}
-	if err := target.watchers.configureProcesses(config, target.sourceDirectory); err != nil {
+	if err := target.watchers.configureProcesses(config); err != nil {
 		return err
 	}
 	if err := h.findBinaries(ctx); err != nil {

@@ -2,7 +2,6 @@ package harness
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
@@ -22,9 +21,5 @@ func (h *Harness) configureHosts(target *cluster, config *workload.Workload, clu
 	}
 	clusterConfig.HasHosts, clusterConfig.SourceDirectory, clusterConfig.DesignatedCount = true, "", config.ReplicaCount
 	h.corpus, target.sourceDirectory = nil, provision.Layout(clusterConfig.Directory).SourceDirectory()
-	for i, process := range target.watchers.processes {
-		flagIndex := slices.Index(process.args, "--index") // A watcher reads only its host's index.
-		target.watchers.processes[i].args = slices.Delete(process.args, flagIndex, flagIndex+2)
-	}
 	return nil
 }

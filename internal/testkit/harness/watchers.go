@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -58,7 +57,7 @@ func countDesignatedWatchers(config *workload.Workload) int {
 	return max(defaultDesignatedCount, config.SweepThreshold)
 }
 
-func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirectory string) error {
+func (g *watcherGroup) configureProcesses(config *workload.Workload) error {
 	processCount := min(config.WatcherCount, max(cmp.Or(config.WatcherProcessCount, config.WatcherCount), countDesignatedWatchers(config)))
 	healthyCount := processCount - config.WatcherFaults.CountWatchers()
 	if healthyCount < 0 {
@@ -80,13 +79,9 @@ func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirec
 		slices.Repeat([]watcherFault{lossyIndexWatcher}, config.WatcherFaults.LossyIndex),
 		slices.Repeat([]watcherFault{noWatcherFault}, healthyCount),
 	) {
-		indexLocation := filepath.Join(sourceDirectory, "index")
-		if fault == lossyIndexWatcher {
-			indexLocation = "http://" + g.lossyIndex.Listener.Addr().String()
-		}
 		g.processes = append(g.processes, watcherProcess{
 			endpoint: endpoint{name: fmt.Sprintf("watcher-%d", index+1), url: "http://" + addresses[index]},
-			args:     []string{"--listen", addresses[index], "--index", indexLocation},
+			args:     []string{"--listen", addresses[index]},
 			fault:    fault,
 		})
 	}
@@ -100,6 +95,9 @@ func (g *watcherGroup) configureProcesses(config *workload.Workload, sourceDirec
 func (g *watcherGroup) editCommand(processName string, command *exec.Cmd) {
 	for _, process := range g.processes {
 		if process.name == processName {
+			if process.fault == lossyIndexWatcher { // A second index would hide the fault.
+				command.Args[slices.Index(command.Args, "--index")+1] = "http://" + g.lossyIndex.Listener.Addr().String()
+			}
 			command.Args = append(command.Args, process.args...)
 			command.Env = append(command.Environ(), fmt.Sprintf("GOMAXPROCS=%d", g.processorCount))
 		}
