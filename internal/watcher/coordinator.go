@@ -125,6 +125,9 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 		}
 	}
 	for _, count := range message.tasks {
+		if len(c.queues[count.kind]) > 0 || !c.canStart(count.kind) {
+			count.releaseRecords() // Decoded records take three times the memory.
+		}
 		// A watcher that signs nothing defers what it is only a backup for, so that it stays current for its assigned claims.
 		if count.kind == backupCount && c.sweeper.Key == nil && !c.sweeper.isSeries && c.openWeight >= maxBackupWeight {
 			c.deferred.includeRange(sequenceRange{count.firstSequence, count.firstSequence + uint64(count.claimCount)})

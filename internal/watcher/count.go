@@ -169,8 +169,9 @@ func (s *sweeper) countPackedClaims(ctx context.Context, packed *task) outcome {
 		defer s.Indexes.acquireBackgroundSlot()()
 		ctx = index.WithSharedVerification(ctx, backupVerificationAge)
 	}
-	buffer := claimBufferPool.Get().(*claimBuffer)
+	buffer := claimBufferPool.Get().(*[]sealedClaim)
 	defer claimBufferPool.Put(buffer)
-	packed.claims = packed.unpackClaims(buffer)
+	*buffer = packed.appendClaims((*buffer)[:0])
+	packed.claims = *buffer
 	return s.countClaims(ctx, packed)
 }

@@ -85,7 +85,7 @@ func (w *Watcher) readSettledPage(ctx context.Context, registryEpoch uint64, seq
 	filters := filterTable{}
 	request := &bcrv1.StreamSweepRequest{RegistryEpoch: registryEpoch, FromSequence: sequences.first}
 	err = w.Registry.FollowSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
-		var buffer claimBuffer
+		var buffer recordBuffer
 		message, err := filters.decodeMessage(response, &buffer)
 		if err != nil || len(buffer.records) == 0 {
 			return err

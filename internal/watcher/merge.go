@@ -84,9 +84,9 @@ func (c *coordinator) mergeQueuedCounts(first *task) *task {
 		return first
 	}
 	slices.SortFunc(parts, func(left, right *task) int { return cmp.Compare(left.firstSequence, right.firstSequence) })
-	claims, buffer := make([]sealedClaim, 0, claimCount), new(claimBuffer)
+	claims := make([]sealedClaim, 0, claimCount)
 	for _, part := range parts {
-		claims = append(claims, part.unpackClaims(buffer)...)
+		claims = part.appendClaims(claims)
 		c.removeTask(part)
 	}
 	merged := c.sweeper.newCountTask(first.kind, claims)

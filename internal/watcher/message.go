@@ -57,14 +57,14 @@ func (c *sealedClaim) getScope(sourceID common.Hash) claim.Scope {
 	return scope
 }
 
-// claimBuffer holds the decoded claims of one message.
-type claimBuffer struct {
-	records []claim.SweepRecord
-	claims  []sealedClaim
-}
+// recordBuffer holds the decoded records of one message.
+type recordBuffer struct{ records []claim.SweepRecord }
 
-// claimBufferPool keeps the buffers per processor instead of per watcher, so that they stay in the CPU cache.
-var claimBufferPool = sync.Pool{New: func() any { return new(claimBuffer) }}
+// The pools keep the buffers per processor instead of per watcher, so that they stay in the CPU cache.
+var (
+	recordBufferPool = sync.Pool{New: func() any { return new(recordBuffer) }}
+	claimBufferPool  = sync.Pool{New: func() any { return new([]sealedClaim) }}
+)
 
 // feedMessage is a response of the sweep feed, with the filter of each record and the tasks that count its claims.
 type feedMessage struct {
@@ -78,11 +78,12 @@ func (m *feedMessage) getFirstSequence() uint64 { return m.GetNextSequence() - u
 
 // appendClaims appends the claims of the message's records from firstIndex on.
 func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRecord, firstIndex int) []sealedClaim {
+	firstAssigned, previousLength := len(m.filters)-int(m.GetAssignedCount()), len(claims)
+	claims = append(claims, make([]sealedClaim, len(records)-firstIndex)...)
 	for i := firstIndex; i < len(records); i++ {
-		claims = append(claims, sealedClaim{
-			SweepRecord: records[i], filter: m.filters[i], unfreezeEpoch: m.GetUnfreezeEpoch(), registryEpoch: m.GetRegistryEpoch(),
-			status: statusOpen, isAssigned: i >= len(m.filters)-int(m.GetAssignedCount()),
-		})
+		added := &claims[previousLength+i-firstIndex] // A composite literal would be built, and then copied.
+		added.SweepRecord, added.filter, added.status, added.isAssigned = records[i], m.filters[i], statusOpen, i >= firstAssigned
+		added.unfreezeEpoch, added.registryEpoch = m.GetUnfreezeEpoch(), m.GetRegistryEpoch()
 	}
 	return claims
 }
@@ -91,7 +92,7 @@ func (m *feedMessage) appendClaims(claims []sealedClaim, records []claim.SweepRe
 type filterTable map[uint64]*claim.Filter
 
 // decodeMessage moves the definitions of response to t, and decodes its records into buffer.
-func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *claimBuffer) (message feedMessage, err error) {
+func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *recordBuffer) (message feedMessage, err error) {
 	if response.GetResetsFilters() {
 		clear(t)
 	}
@@ -118,10 +119,9 @@ func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *
 }
 
 // prepareMessage returns response with a task for its assigned claims and one for the others, unless they would be
-// empty. The others can wait in a long backlog, so they stay packed until they are counted.
+// empty. The others can wait in a long backlog, so their task is packed.
 func (s *sweeper) prepareMessage(response *bcrv1.StreamSweepResponse, filters filterTable) (feedMessage, error) {
-	buffer := claimBufferPool.Get().(*claimBuffer)
-	defer claimBufferPool.Put(buffer)
+	buffer := recordBufferPool.Get().(*recordBuffer)
 	message, err := filters.decodeMessage(response, buffer)
 	if err != nil {
 		return message, fmt.Errorf("decode the sweep feed: %w", err)
@@ -129,7 +129,7 @@ func (s *sweeper) prepareMessage(response *bcrv1.StreamSweepResponse, filters fi
 	unassignedCount := len(buffer.records) - int(response.GetAssignedCount())
 	if unassignedCount > 0 {
 		packed := s.newTask(backupCount, (*sweeper).countPackedClaims, nil)
-		packed.packed = &message
+		packed.packed, packed.decoded = &message, buffer
 		for i := range unassignedCount {
 			packed.includeRecord(&buffer.records[i], message.filters[i])
 		}
@@ -137,6 +137,9 @@ func (s *sweeper) prepareMessage(response *bcrv1.StreamSweepResponse, filters fi
 	}
 	if assigned := message.appendClaims(nil, buffer.records, unassignedCount); len(assigned) > 0 {
 		message.tasks = append(message.tasks, s.newCountTask(assignedCount, assigned))
+	}
+	if unassignedCount == 0 {
+		recordBufferPool.Put(buffer)
 	}
 	return message, nil
 }

@@ -39,8 +39,10 @@ type task struct {
 	run  func(*sweeper, context.Context, *task) outcome
 	// claims are in seal order. A refutation or a submission of evidence has one.
 	claims []sealedClaim
-	// packed, unless nil, is the message whose first claimCount records are the claims. They are decoded only to be counted.
+	// packed, unless nil, is the message whose first claimCount records are the claims.
 	packed *feedMessage
+	// decoded has the records of packed, or is nil once the task has had to wait for another one, or has been unpacked.
+	decoded *recordBuffer
 	// parts is nil, or has the tasks that a merged count replaces.
 	parts []*task
 	// startTime, unless zero, is the earliest time of the next call of run.
@@ -70,14 +72,24 @@ func (t *task) includeRecord(record *claim.SweepRecord, filter *claim.Filter) {
 	}
 }
 
-// unpackClaims returns the task's claims. Those of a packed task are valid until the next use of buffer.
-func (t *task) unpackClaims(buffer *claimBuffer) []sealedClaim {
+// appendClaims appends the task's claims to claims.
+func (t *task) appendClaims(claims []sealedClaim) []sealedClaim {
 	if t.packed == nil {
-		return t.claims
+		return append(claims, t.claims...)
 	}
-	buffer.records, _ = claim.DecodeSweepRecords(buffer.records[:0], t.packed.GetRecords()) // decodeMessage has succeeded.
-	buffer.claims = t.packed.appendClaims(buffer.claims[:0], buffer.records[:t.claimCount], 0)
-	return buffer.claims
+	if t.decoded == nil {
+		t.decoded = recordBufferPool.Get().(*recordBuffer)
+		t.decoded.records, _ = claim.DecodeSweepRecords(t.decoded.records[:0], t.packed.GetRecords()) // decodeMessage has succeeded.
+	}
+	defer t.releaseRecords()
+	return t.packed.appendClaims(claims, t.decoded.records[:t.claimCount], 0)
+}
+
+func (t *task) releaseRecords() {
+	if t.decoded != nil {
+		recordBufferPool.Put(t.decoded)
+		t.decoded = nil
+	}
 }
 
 // outcome is the result of running a task. The claims of a count that it does not list are resolved.
