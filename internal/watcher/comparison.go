@@ -251,6 +251,17 @@ func (w *Watcher) checkCheckpoint(ctx context.Context, probed *namedIndex, index
 	return failed.err
 }
 
+// provenBlocks is the result of a successful comparison, in a form that is quick to match. The checkpoint of a count is
+// read-only, so its address stands for its value.
+type provenBlocks struct {
+	indexed                                    *ledger.Checkpoint
+	registryEpoch, unfreezeEpoch, commonHeight uint64
+}
+
+func (p *provenBlocks) coversClaim(indexed *ledger.Checkpoint, sealed *sealedClaim) bool {
+	return indexed == p.indexed && sealed.registryEpoch == p.registryEpoch && sealed.unfreezeEpoch == p.unfreezeEpoch && sealed.ThroughHeight <= p.commonHeight
+}
+
 // addComparison notes that source has counted exactly the members of sealed, in blocks that lead to indexed.
 func (c *checker) addComparison(ctx context.Context, result *checkResult, source *namedIndex, indexed *ledger.Checkpoint, sealed *sealedClaim) {
 	if indexed == nil {
@@ -260,12 +271,16 @@ func (c *checker) addComparison(ctx context.Context, result *checkResult, source
 		}
 		return
 	}
+	if c.proven.coversClaim(indexed, sealed) {
+		result.isComplete = true
+		return
+	}
 	key, height := comparisonKey{*indexed, sealed.registryEpoch, sealed.unfreezeEpoch}, sealed.ThroughHeight
 	if c.comparison == nil || c.comparison.comparisonKey != key || c.comparison.needsRepeat(height) {
 		c.comparison = c.watcher.startComparison(ctx, source, key, height)
 	}
 	if c.comparison.checkHeight(height) == nil {
-		result.isComplete = true
+		result.isComplete, c.proven = true, provenBlocks{indexed, key.registryEpoch, key.unfreezeEpoch, c.comparison.commonHeight}
 	} else if result.comparison == nil || !c.comparison.hasFailed(height) {
 		result.comparison = c.comparison
 	}
@@ -275,7 +290,7 @@ func (c *checker) addComparison(ctx context.Context, result *checkResult, source
 // timeout of its start. Earlier ones are kept, because the index's checkpoint may change faster than a comparison ends, or
 // than a source follows.
 func (c *checker) waitForComparison(ctx context.Context, r *checkResult, sealed *sealedClaim, timeout time.Duration) {
-	if r.isComplete || r.comparison == nil || r.surplus > 0 {
+	if r.comparison == nil || r.surplus > 0 {
 		return
 	}
 	height := sealed.ThroughHeight

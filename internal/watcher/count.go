@@ -123,14 +123,15 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	checker := s.takeChecker()
 	defer checker.returnToPool()
 	checker.isMerged = batch.parts != nil
-	for i, checked := range checker.checkClaims(ctx, batch.claims, comparisonWaitTimeout) {
-		switch sealed := &batch.claims[i]; {
+	results := checker.checkClaims(ctx, batch.claims, comparisonWaitTimeout)
+	for i := range results {
+		switch sealed, checked := &batch.claims[i], &results[i]; {
 		case checked.surplus > 0:
 			if sealed.surplus, sealed.isCounted = checked.surplus, checked.isCounted; sealed.needsEvidence() {
 				result.disputed = append(result.disputed, *sealed)
 			}
 		case !checked.isComplete || checked.undercountingIndex != nil:
-			unchecked, failures = append(unchecked, *sealed), append(failures, checked)
+			unchecked, failures = append(unchecked, *sealed), append(failures, *checked)
 		}
 	}
 	if result.countDuration, result.failure = checker.countDuration, checker.failure; checker.isMerged && result.failure != noFailure {

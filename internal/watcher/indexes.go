@@ -131,7 +131,7 @@ func (r checkResult) endsDispute() bool { return r.isComplete && r.surplus == 0 
 var errFaultyIndex = errors.New("the index is faulty")
 
 // addCount reports whether count passes the claim, provided that its blocks are the registry's.
-func (r *checkResult) addCount(source *namedIndex, count index.CountResult, sealed *sealedClaim, canPass bool) (isExact bool) {
+func (r *checkResult) addCount(source *namedIndex, count *index.CountResult, sealed *sealedClaim, canPass bool) (isExact bool) {
 	expectedCount, err := sealed.getExpectedCount()
 	r.isCounted = r.isCounted || canPass && err == nil && count.Err == nil && count.AttestorEpoch >= sealed.unfreezeEpoch && !source.isFaulty.Load()
 	r.lacksCount = r.lacksCount || count.Err != nil
@@ -167,6 +167,7 @@ type checker struct {
 	results   []checkResult
 	// comparison is the latest one of the batch, whose claims mostly share it.
 	comparison *chainComparison
+	proven     provenBlocks
 	// isMerged keeps a timeout, which the size of the batch may have caused, from pausing an index.
 	isMerged bool
 	failure  countFailure
@@ -187,7 +188,7 @@ func (w *Watcher) takeChecker() *checker {
 // returnToPool returns c to checkerPool, without its references to filters and claims.
 func (c *checker) returnToPool() {
 	clear(c.scopes)
-	c.watcher, c.comparison, c.isMerged = nil, nil, false
+	c.watcher, c.comparison, c.proven, c.isMerged = nil, nil, provenBlocks{}, false
 	checkerPool.Put(c)
 }
 
@@ -198,8 +199,7 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 	clear(c.results)
 	c.countDuration, c.failure = 0, noFailure
 	for i := range claims {
-		c.scopes[i] = claims[i].getScope(c.sourceID)
-		c.scopes[i].FromLogIndex, c.scopes[i].EndLogIndex = 0, 0 // See getExpectedCount.
+		claims[i].setWholeBlocks(&c.scopes[i], &c.sourceID) // See getExpectedCount.
 	}
 	for position, source := range c.indexes {
 		if source.isSkipped(position == 0 && c.isSigning) {
@@ -209,14 +209,16 @@ func (c *checker) checkClaims(ctx context.Context, claims []sealedClaim, compari
 			continue
 		}
 		c.countEvents(ctx, source)
-		for i, count := range c.counts {
-			if result := &c.results[i]; result.addCount(source, count, &claims[i], position == 0 || !c.isSigning) && !result.isComplete {
+		for i := range c.counts {
+			if result, count := &c.results[i], &c.counts[i]; result.addCount(source, count, &claims[i], position == 0 || !c.isSigning) && !result.isComplete {
 				c.addComparison(ctx, result, source, count.Checkpoint, &claims[i])
 			}
 		}
 	}
 	for i := range claims {
-		c.waitForComparison(ctx, &c.results[i], &claims[i], comparisonTimeout)
+		if !c.results[i].isComplete {
+			c.waitForComparison(ctx, &c.results[i], &claims[i], comparisonTimeout)
+		}
 	}
 	return c.results
 }

@@ -48,13 +48,19 @@ func (c *sealedClaim) getConsistency() *bcrv1.Consistency {
 }
 
 // getScope returns a scope that points into c.
-func (c *sealedClaim) getScope(sourceID common.Hash) claim.Scope {
-	scope := claim.Scope{SourceID: sourceID, FromHeight: c.FromHeight, ThroughHeight: c.ThroughHeight, Filter: c.filter}
+func (c *sealedClaim) getScope(sourceID common.Hash) (scope claim.Scope) {
+	c.setWholeBlocks(&scope, &sourceID)
 	scope.FromLogIndex, scope.EndLogIndex = c.FromLogIndex, c.EndLogIndex
+	return scope
+}
+
+// setWholeBlocks overwrites scope with that of getScope, without its log indexes.
+func (c *sealedClaim) setWholeBlocks(scope *claim.Scope, sourceID *common.Hash) {
+	scope.SourceID, scope.FromHeight, scope.ThroughHeight, scope.Filter = *sourceID, c.FromHeight, c.ThroughHeight, c.filter
+	scope.FromLogIndex, scope.EndLogIndex, scope.Subject = 0, 0, nil
 	if c.HasSubject {
 		scope.Subject = &c.Subject
 	}
-	return scope
 }
 
 // recordBuffer holds the decoded records of one message.
