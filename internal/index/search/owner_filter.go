@@ -54,6 +54,11 @@ func computeOwnerMask(hash uint64) uint64 {
 	return 1<<(hash>>20%64) | 1<<(hash>>26%64) | 1<<(hash>>32%64)
 }
 
+// matchOwner returns 1 if word has the bits of hash, and otherwise 0.
+func matchOwner(hash, word uint64) uint64 {
+	return word >> (hash >> 20 % 64) & (word >> (hash >> 26 % 64)) & (word >> (hash >> 32 % 64)) & 1
+}
+
 // probeOwners sets bit i of its result if the owner of queries[i] may have a record.
 func (f ownerFilter) probeOwners(queries []query) (passed uint64) {
 	if f == nil {
@@ -65,9 +70,7 @@ func (f ownerFilter) probeOwners(queries []query) (passed uint64) {
 		words[i] = f.loadWord(queries[i].ownerHash)
 	}
 	for i := range queries {
-		if computeOwnerMask(queries[i].ownerHash)&^words[i] == 0 {
-			passed |= 1 << (i % 64)
-		}
+		passed |= matchOwner(queries[i].ownerHash, words[i]) << (i % 64)
 	}
 	return passed
 }

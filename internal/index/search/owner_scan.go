@@ -40,9 +40,12 @@ type ownerScan struct {
 	hashes                                  []uint64
 }
 
-func (o *ownerScan) mayHaveOwner(hash uint64) bool {
-	filter := o.filter.Load()
-	return filter == nil || computeOwnerMask(hash)&^filter.loadWord(hash) == 0
+// probeOwner returns 1 if the owner with hash may have a key of the plan, and otherwise 0.
+func (o *ownerScan) probeOwner(hash uint64) uint64 {
+	if filter := o.filter.Load(); filter != nil {
+		return matchOwner(hash, filter.loadWord(hash))
+	}
+	return 1
 }
 
 // advanceOwnerScans pays for the stage's lookups that found no event in target.

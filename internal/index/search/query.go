@@ -2,6 +2,7 @@
 package search
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -69,8 +70,8 @@ type Searcher struct {
 	selections []selection
 	// limits has the half-open range of height offsets of query i at 2i and 2i+1.
 	limits [2 * maxStageScopes]uint64
-	// searchedQueries has a bit for each query whose owner was looked up in the segment.
-	searchedQueries uint64
+	// searchedQueries has a bit for each query whose owner was looked up in the segment, and ownerlessQueries for each without a subject.
+	searchedQueries, ownerlessQueries uint64
 	// counts has each query's events in the segment.
 	counts [maxStageScopes]uint64
 }
@@ -166,11 +167,13 @@ func (s *Searcher) readSegment(target *segment.Segment, search func()) error {
 }
 
 func (s *Searcher) prepareQueries(scopes []claim.Scope) {
-	s.filters = s.filters[:0]
+	s.filters, s.ownerlessQueries = s.filters[:0], 0
 	for i := range scopes {
 		scope, prepared := &scopes[i], &s.queries[i]
 		if scope.Subject != nil {
 			prepared.owner, prepared.ownerHash = *scope.Subject, segment.HashAddress(scope.Subject)
+		} else {
+			s.ownerlessQueries |= 1 << i
 		}
 		if prepared.filterIndex = slices.Index(s.filters, scope.GetIndexFilter()); prepared.filterIndex < 0 {
 			prepared.filterIndex, s.filters = len(s.filters), append(s.filters, scope.GetIndexFilter())
@@ -191,9 +194,11 @@ func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results 
 	clear(s.counts[:len(scopes)])
 	first, last := target.Summary.From, target.Summary.Through
 	candidates := target.getOwnerFilter().probeOwners(s.queries[:len(scopes)])
-	for i := range scopes {
+	var ownedQueries uint64
+	for remaining := (candidates | s.ownerlessQueries) & (1<<len(scopes) - 1); remaining != 0; remaining &= remaining - 1 {
+		i := bits.TrailingZeros64(remaining)
 		scope, filterIndex := &scopes[i], s.queries[i].filterIndex
-		if candidates>>i&1 == 0 && scope.Subject != nil || results[i].Err != nil || !target.overlapsScope(scope) {
+		if results[i].Err != nil || !target.overlapsScope(scope) {
 			continue
 		}
 		if s.plans[filterIndex] == nil {
@@ -207,7 +212,13 @@ func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results 
 			s.selections = append(s.selections, selected)
 			s.selections[len(s.selections)-1].queryIndex = uint32(i)
 		}
-		if len(plan.ranges) > 0 && plan.owners.mayHaveOwner(s.queries[i].ownerHash) && !s.loadSharedCount(target, i) {
+		if len(plan.ranges) > 0 {
+			// No branch depends on the filter's word, so the cache misses of the stage overlap.
+			ownedQueries |= plan.owners.probeOwner(s.queries[i].ownerHash) << i
+		}
+	}
+	for ; ownedQueries != 0; ownedQueries &= ownedQueries - 1 {
+		if i := bits.TrailingZeros64(ownedQueries); !s.loadSharedCount(target, i) {
 			s.addLookup(i)
 			s.searchedQueries |= 1 << i
 		}

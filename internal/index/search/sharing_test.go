@@ -73,7 +73,7 @@ func TestOwnerScanChangesNoCount(t *testing.T) {
 			for _, event := range block.Events {
 				for _, match := range claim.AppendMatches(nil, &event) {
 					if scope.Subject = &match.Subject; scope.Contains(&event) {
-						require.True(t, scan.mayHaveOwner(segment.HashAddress(scope.Subject)))
+						require.Equal(t, uint64(1), scan.probeOwner(segment.HashAddress(scope.Subject)))
 					}
 				}
 			}
