@@ -14,7 +14,7 @@ import (
 type checker struct {
 	report
 	state
-	// operations lacks the requests for head confirmations.
+	// operations lacks the requests for head confirmations and prepared claims.
 	operations    []*operation
 	chain         *chain
 	confirmations confirmations
@@ -61,12 +61,15 @@ func checkHistory(operations []*operation) (*report, error) {
 		upgradeTimes:      map[int]time.Duration{},
 		windowStarts:      map[string]uint64{},
 	}
-	var confirmationProbes []*operation
+	var confirmationProbes, preparations []*operation
 	for i, op := range operations {
 		op.line = i + 1
-		if _, ok := op.Request.Message.(*bcrv1.ConfirmHeadRequest); ok {
+		switch op.Request.Message.(type) {
+		case *bcrv1.ConfirmHeadRequest:
 			confirmationProbes = append(confirmationProbes, op)
-		} else {
+		case *bcrv1.BatchPrepareClaimsRequest:
+			preparations = append(preparations, op)
+		default:
 			op.index, c.operations = len(c.operations), append(c.operations, op)
 		}
 	}
@@ -84,6 +87,7 @@ func checkHistory(operations []*operation) (*report, error) {
 	c.checkRecovery()
 	c.checkCertificates()
 	c.checkMonitors()
+	c.checkPreparations(preparations)
 	return &c.report, nil
 }
 

@@ -108,6 +108,10 @@ func (c *checker) checkReadResponse(op *operation) {
 		}
 	case *bcrv1.GetGapsResponse:
 		c.checkGapRanges(op, op.Request.Message.(*bcrv1.GetGapsRequest), response.GetRanges())
+	case *bcrv1.ListRequiredMembersResponse:
+		c.checkRequiredMembers(op, op.Request.Message.(*bcrv1.ListRequiredMembersRequest).GetScope(), response)
+	case *bcrv1.PlanClaimsResponse:
+		c.checkPlan(op, op.Request.Message.(*bcrv1.PlanClaimsRequest), response)
 	case *bcrv1.GetBalanceResponse:
 		expected := c.balances[op.Request.Message.(*bcrv1.GetBalanceRequest).GetAccount()].getAt(index)
 		c.expect(ruleBalanceRead, op, funds{response.GetAvailable(), response.GetEscrowed()} == expected,

@@ -24,7 +24,7 @@ import (
 type operation struct {
 	// Replica is the index of the replica in genesis, sourceIndex, or firstGatewayIndex less the index of a gateway.
 	Replica int `json:"replica"`
-	// Source is the index of the source that a ConfirmHead request went to.
+	// Source is the index of the source that a ConfirmHead or BatchPrepareClaims request went to.
 	Source int `json:"source,omitempty"`
 	// Protocol is an index of protocolNames.
 	Protocol int `json:"protocol,omitempty"`

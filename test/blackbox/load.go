@@ -67,6 +67,8 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 		observers.Go(func() { l.pollClock(observerContext, replica) })
 		poller := &scenario{load: l, random: rand.New(rand.NewPCG(cfg.seed, uint64(replica)))}
 		observers.Go(func() { poller.pollVerdicts(observerContext, replica) })
+		planner := &scenario{load: l, random: rand.New(rand.NewPCG(cfg.seed, ^uint64(replica)))}
+		observers.Go(func() { planner.pollPlans(observerContext, replica) })
 		// Every second subscriber moves between replicas.
 		observers.Go(func() { l.followFeed(observerContext, replica, replica%2, 0) })
 		observers.Go(func() { l.followSweep(observerContext, replica, replica%2, 0) })
@@ -76,6 +78,8 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 	}
 	for index := range l.sources {
 		observers.Go(func() { l.probeConfirmations(observerContext, index) })
+		borrower := &scenario{load: l, random: rand.New(rand.NewPCG(^cfg.seed, ^uint64(index)))}
+		observers.Go(func() { borrower.pollPreparations(observerContext, index) })
 	}
 	observers.Go(func() { l.sampleSweeps(observerContext, rand.New(rand.NewPCG(cfg.seed, 0))) })
 	observers.Go(func() { l.followLiquidations(observerContext) })

@@ -81,6 +81,12 @@ const (
 	ruleKeeperHonest       rule = "P6 a designated keeper bonds no false claim"
 	ruleCleanAgain         rule = "P6 every replica gives a current CLEAN at the end"
 
+	ruleRequiredMembers rule = "Borrowers get exactly the proven events of a scope from ListRequiredMembers"
+	rulePlanComplete    rule = "Borrowers get a plan with every height that no final claim, series or own open claim covers"
+	rulePlanMinimal     rule = "Borrowers get no planned range that starts or ends at a covered height"
+	rulePlanContext     rule = "Borrowers get the registry's id, epoch and claim count with a plan"
+	rulePreparedMembers rule = "Borrowers get every event of a scope from a source, or an error"
+
 	ruleCertificateSigned    rule = "Certificates have canonical signatures of a majority of their signer set"
 	ruleSignerSuccession     rule = "Certificates link their signer set to genesis"
 	ruleCertificateStatement rule = "Certificates state the registry, the requested policy and the returned verdicts"
