@@ -33,3 +33,5 @@ No body can be skipped for lying within another claim's range, because that clai
 format and adds a write for each member. It was not tried.
 
 **Failed attempts.** None.
+
+The [proven set](proven-set.md) has since removed that read and its growth.

@@ -1,4 +1,4 @@
-# An open claim on heights that are already final defers a book's renewals (open)
+# An open claim on heights that are already final defers a book's renewals
 
 - **Found by:** an independent tester, which was a model.
 - **Reproduction:** `redundant-open-claim-blocks-renewal`.
@@ -6,3 +6,5 @@
 - **Cause:** only a [late claim](bug-late-open-claim-blocks-book-renewal.md) is checked for a final one that replaces it.
 - **Attempts:** none.
 - **Test:** `TestKnownIssueRedundantOpenClaimDefersRenewal`, which is expected to fail.
+
+Fixed later, when [planning moved to the replica](planning.md). An ordinary test has replaced the one above.
