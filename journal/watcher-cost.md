@@ -41,8 +41,52 @@ still verify each page after they have read it.
 **Shared counts** are kept for each segment, so coverage, suspension and checkpoints are still checked for every request, and a count is stored only after its pages were verified.
 I did not share them between the watchers of one process. That would meet the target in the harness, and help no real watcher, each of which has its own machine.
 
-## What remains
+## The whole process
 
 The whole process gained far less than its count. At 6,000 claims a second, 300 watchers went from 5.38 to 4.61 cores (one run each, with the scan unfinished). On a quiet machine, `end-to-end` has them at
 730 to 790 µs for a claim, against 1,240 to 1,310 at a05afb7, but a higher rate spreads the cost of each message over more claims. The 30% of the claims that have members still need
 their lookups and ranks, and decoding, copying and waking cost about as much again.
+
+**The harness counted every claim twice.** Since e95b64f7 it had added its own `--index` to the one that devnet passes, so each watcher mapped the same directory twice. No profile showed it; the process's
+command line did. Every figure for the harness's watchers from then through a05afb7 includes it, and so do those above. Removing it corrects the measurement, and speeds up no real watcher. It also left
+the `lossy_index` watchers of `watchers-faulty.json` a correct first index. I first guessed that it explained most of the gap to the benchmark. It explains about a quarter of the process's time.
+
+The table replays a recorded feed of `standard.json` on the `medium` chain to 100 backups in one process, without HTTP: 1,000 claims every 120 ms, measured over the last 60% of 70,000 claims. At a load average
+of 85 to 450, consecutive runs of one binary differed by 25%, so each pair ran at the same time on the same four cores. Five variants at once saturated the cores, and measured nothing. CPU time in ns for a check:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| One mapping of the index, not two | 1,160, 1,226, 1,008 | 890, 882, 723 | yes |
+| A message is decoded once unless it has to wait, and its claims are filled in place | 852, 769, 819 | 834, 714, 769 | yes |
+| A count's checkpoint is matched by address, and no result is copied | 791, 719, 767 | 744, 706, 700 | yes |
+| Owner filters are probed without branches, and a segment visits only the scopes that pass | 774, 738, 696 | 766, 728, 661 | yes |
+| Those three together | 907, 972, 921 | 814, 917, 834 | |
+| 2 MiB of heap ballast for each watcher: 2 collections in place of 31 | 962, 772, 745 | 900, 737, 704 | yes |
+| Counts of 128 claims, so that the buffers stay in the L2 cache (836e3e5b) | 886, 865, 867 | 889, 884, 870 | no |
+| One lasting worker goroutine, whose stack need not grow for each count (a53a14e0) | 727, 747, 779 | 718, 743, 767 | no |
+
+In the harness, with one replica, 150 watchers in three processes and 3,000 claims a second, all kept changes took a check from 2,326, 2,105 and 1,917 ns to 1,316, 1,427 and 1,333, in alternating runs.
+The ballast raised the three heaps from 89 to 247 MiB to about 650. Their resident memory fell from 3.2 to 2.0 GiB, which counted the second mapping.
+
+## What remains
+
+The target of 0.4 µs for a check is missed. In one of those processes, the index's count is 55%, which is 0.7 µs by itself. Most of that is the lookups and ranks of the 30% of the claims that have members,
+each a chain of cache and TLB misses. Receiving the feed is 15%, refuting 8%, and decoding 4%. Only a count that reads fewer cache lines, which needs another segment format, or counts shared between
+watchers would reach the target.
+
+**The replicas' side** has no large part outside apply and the seal path, so I changed nothing there. These are shares of five replicas' profiles:
+
+| Part | `end-to-end` with 6 watchers, at 800 claims a second on four busy cores | Separate machines, with TLS |
+|---|---|---|
+| Peer connections | 18% | 7% |
+| HTTP handlers' goroutines, with admission and what they call | 15% | 12% |
+| Of those, the sweep feed | under 2% | 3.5% |
+| Allocation | 10% | 7% |
+| Scheduler | 9% | 6% |
+| Upkeep of the proven set | 6% | |
+
+A feed message above 4 KiB passes through two buffers of `net/http`, which should take up to three writes. I estimate that one write would save under 1% of the replicas' time, and did not build it.
+
+**A starved process may not recover.** With 300 watchers, five replicas and the source on four busy cores, the watchers were still timing out a minute after the load had ended, without TLS. The first message of a stream
+has a fixed timeout of 1 s and a call one of 750 ms, and each timeout costs a new connection. I infer that these attempts keep the run queue long, but have no profile of it. A longer backoff would delay the sweep
+after a real outage, so it stays a known issue.
