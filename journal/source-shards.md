@@ -48,6 +48,8 @@ A miss only costs another scan, for that shard alone.
 | Received | 9 to 11 GB | 19 GB |
 | Disk, with the tables of format 1 | from 5.3 GB | 7.4 GB |
 
+With the tables of format 2, a second build took 233 to 263 s, and 345 s on shard 0.
+
 The 7,700 s of CPU of an undivided build would take 120 s on 64 cores. Shard 0 is the long tail, because it has the lists without a wallet, which are 35% of all
 postings. Spreading those would make a series claim's count a sum over shards with different checkpoints, and change the meaning of existing shard
 directories. It was left, since the target was 10 minutes. Four responses to shard 0 also broke off while it was saturated, and were scanned again.
@@ -69,7 +71,14 @@ The batcher has no timer: queries wait only while an earlier call is in progress
 Wrong guess: that routing by the client would be cancelled out by its smaller batches. It gained 18 to 29% (4 to 22% in the runs of the last row), and halved the median latency. The client learns the shards only from its most
 preferred source, as hashes of URLs that it already has. If any source could name itself, a fallback could take every claim and omit an event.
 
-On the cluster, large claims held all 128 slots of a shard while they waited for the others, and empty claims then took 1.4 s at p99. Batches of small claims now have slots of their own.
+On the cluster, large claims held all 128 slots of a shard while they waited for the others, and empty claims then took 1.4 s at p99. Batches of small claims now have slots of their own, and the next run had 0.76 s.
+
+In that run, most listings still came from other shards, although the generators routed by wallet. The likely cause, not confirmed: each refusal of a large claim demotes its shard, and the client orders
+sources by their remaining demotion first. Under overload that defeats the routing.
+
+## Faults
+
+Three shards with a replica each built 400,000 blocks through 14 `kill -9` at random. `bcr index verify` passed on a download of the result. Then 60,000 claims all succeeded while one replica was paused and another killed.
 
 ## One checkpoint for a count
 
