@@ -86,6 +86,10 @@ Watchers compare the checkpoint of a count with the registry's, and a response h
 Failing the odd ones would have been simple, but would make a forwarded batch fail at random. So the forwarding shard proves that the other's
 checkpoint is of its own chain, from its log or by the other's header proof, and names its own.
 
+Listings first had no such check, on the wrong assumption that a shard on a fork is no worse than an undivided source on one. An independent test showed the difference: every correct shard then
+returned 0 of 25 members for that shard's wallets, so failover did not help. Each forwarded listing now names its checkpoint, and needs the same proof. A client that calls the forked shard itself
+still gets that chain's members until the shard's comparison with the registry suspends it, as from any source.
+
 ## A watcher's local index
 
 Merging the downloaded shards into one segment would give watchers the fastest counts. But the shards end their segments at different heights, the merge needs

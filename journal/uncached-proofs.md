@@ -37,7 +37,7 @@ reading all files at start, which does not help once they exceed the memory.
 
 **The target is missed on the cluster under load.** In one run of the whole book on 8 shards without replicas, the machines had dropped much of their page cache while idle, and
 each shard read 4 to 6 GB of its about 11. Large claims took 0.13 s at the median and 19 s at p99, including refusals and retries. In an earlier run, with format 1 and up to 1.4 GB
-read, they took 0.07 and 4.4 s. The larger tables have more to lose, which the choice of groups of 4 did not weigh.
+read, they took 0.07 and 4.4 s. The book ran at 4,000 claims a second for its first 90 s, and some large claims were refused for up to 97 s. The larger tables have more to lose, which the choice of groups of 4 did not weigh.
 
 The run does not isolate the disk. It was a closed loop that the shards refused 230 times a second each, and the host stole up to half of some shards' processors. A large claim
 waits for every shard. In the worst 20 s, the slowest shard's disk was 70 to 85% busy and it lost 4 of 8 cores, while others idled. Single large claims on an otherwise idle

@@ -323,6 +323,13 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 	return blocks, nil
 }
 
+// GetMappedCheckpoint returns the checkpoint that a count would name now, or nil. The caller must not modify it.
+func (r *Reader) GetMappedCheckpoint() *ledger.Checkpoint {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.mappedCheckpoint
+}
+
 // collectHeights returns the height of each event that scope and limit select, in no particular order.
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()

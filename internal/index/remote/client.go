@@ -100,11 +100,7 @@ func (c *Client) countBatch(ctx context.Context, request *bcrv1.CountEventsReque
 
 // ListHeights implements index.Index.
 func (c *Client) ListHeights(ctx context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
-	if err := index.CheckScope(&scope); err != nil {
-		return nil, err
-	}
-	response, err := c.service.ListHeights(ctx,
-		&bcrv1.ListHeightsRequest{Scope: scope.ToEncodedProto(), EventLimit: limit.EventCount, Latest: limit.Latest})
+	response, err := c.FetchListing(ctx, scope, limit)
 	if err != nil {
 		return nil, err
 	}

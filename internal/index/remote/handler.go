@@ -28,11 +28,13 @@ const (
 type handler struct {
 	reader  *index.Reader
 	monitor *index.Monitor
+	// isForwarded means that the callers are other shards.
+	isForwarded bool
 }
 
 // NewHandler returns the path and handler of an IndexService for reader. Its queries go through monitor, which must wrap reader.
 func NewHandler(reader *index.Reader, monitor *index.Monitor, config admission.Config) (string, http.Handler) {
-	return admission.NewGate(config).WrapService(bcrv1connect.NewIndexServiceHandler(&handler{reader, monitor}, httpserver.WithDefaults()))
+	return admission.NewGate(config).WrapService(bcrv1connect.NewIndexServiceHandler(&handler{reader: reader, monitor: monitor}, httpserver.WithDefaults()))
 }
 
 // CountEvents runs on a worker, which bounds the requests whose filters are decoded at one time.
@@ -83,7 +85,11 @@ func (h *handler) ListHeights(ctx context.Context, request *bcrv1.ListHeightsReq
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := h.monitor.ListHeights(ctx, scope, index.Limit{EventCount: request.GetEventLimit(), Latest: request.GetLatest()})
+	limit := index.Limit{EventCount: request.GetEventLimit(), Latest: request.GetLatest()}
+	if h.isForwarded {
+		return ListWithCheckpoint(ctx, h.reader, h.monitor, scope, limit)
+	}
+	blocks, err := h.monitor.ListHeights(ctx, scope, limit)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/shard"
 	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const maxLinkedCheckpoints = 1024
@@ -23,7 +24,7 @@ const maxLinkedCheckpoints = 1024
 // dividedIndex is the whole index of a divided source: this shard's part, and those of its peers.
 //
 // A response has one checkpoint for all its counts, but each shard has its own. So counts of several checkpoints get this
-// shard's, once each of the others is proven to be of the same chain.
+// shard's, once each of the others is proven to be of the same chain. A listing names no checkpoint to its caller, so it always needs that proof.
 type dividedIndex struct {
 	*index.ShardSet
 	source *source.Source
@@ -33,16 +34,18 @@ type dividedIndex struct {
 
 func newDividedIndex(served *source.Source, own index.Index) *dividedIndex {
 	layout := served.Headers.GetLayout()
+	whole := &dividedIndex{source: served, linked: cache.New[[2]ledger.Checkpoint, struct{}](maxLinkedCheckpoints)}
 	parts := make([]index.Index, layout.ShardCount)
 	for shardIndex := range layout.ShardCount {
-		peer := &peerIndex{peers: served.Peers, shardIndex: shardIndex, clientsByURL: map[string]*remote.Client{}}
+		peer := &peerIndex{whole: whole, peers: served.Peers, shardIndex: shardIndex, clientsByURL: map[string]*remote.Client{}}
 		for _, replica := range served.Peers.GetReplicas(shardIndex).ListSources() {
 			peer.clientsByURL[replica.URL] = remote.NewClient(served.Peers.HTTPClient, strings.TrimSuffix(replica.URL, "/")+remote.ForwardedPath)
 		}
 		parts[shardIndex] = peer
 	}
 	parts[layout.ShardIndex] = own
-	return &dividedIndex{ShardSet: index.NewShardSet(parts), source: served, linked: cache.New[[2]ledger.Checkpoint, struct{}](maxLinkedCheckpoints)}
+	whole.ShardSet = index.NewShardSet(parts)
+	return whole
 }
 
 // IsForwarded implements remote.Forwarder.
@@ -83,7 +86,7 @@ func (x *dividedIndex) linkCheckpoints(ctx context.Context, shardIndex uint32, o
 		return remote.ErrNoCheckpoint
 	}
 	pair, log := [2]ledger.Checkpoint{*own, *other}, x.source.Headers
-	if _, isLinked := x.linked.Get(pair); isLinked {
+	if _, isLinked := x.linked.Get(pair); isLinked || *own == *other {
 		return nil
 	}
 	if log.CheckCovered(other.Height) != nil {
@@ -101,6 +104,7 @@ func (x *dividedIndex) linkCheckpoints(ctx context.Context, shardIndex uint32, o
 
 // peerIndex is another shard's part of the index, on any of its replicas.
 type peerIndex struct {
+	whole        *dividedIndex
 	peers        *shard.Peers
 	shardIndex   uint32
 	clientsByURL map[string]*remote.Client
@@ -132,16 +136,38 @@ func (x *peerIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 	}
 }
 
-// ListHeights implements index.Index.
+// ListHeights implements index.Index. A replica on another chain than this shard counts as failed.
 func (x *peerIndex) ListHeights(ctx context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
+	if err := x.whole.source.CheckAttested(scope.ThroughHeight); err != nil {
+		return nil, err
+	}
 	response, err := x.peers.ListHeightsInBatch(ctx, x.shardIndex, scope, limit)
 	if err != nil {
 		return nil, err
 	}
-	if blocks, isValid := index.JoinHeightCounts(&scope, response.GetHeights(), response.GetCounts()); response != nil && isValid {
-		return blocks, nil
+	if response != nil {
+		if blocks, err := x.verifyListing(ctx, &scope, response); err == nil {
+			return blocks, nil
+		}
 	}
 	return shard.CallReplicas(ctx, x.peers, x.shardIndex, 0, func(ctx context.Context, url string) ([]index.HeightCount, error) {
-		return x.clientsByURL[url].ListHeights(ctx, scope, limit)
+		response, err := x.clientsByURL[url].FetchListing(ctx, scope, limit)
+		if err != nil {
+			return nil, err
+		}
+		return x.verifyListing(ctx, &scope, response)
 	})
+}
+
+// verifyListing returns the blocks of response if they are well-formed, and of this shard's chain.
+func (x *peerIndex) verifyListing(ctx context.Context, scope *claim.Scope, response *bcrv1.ListHeightsResponse) ([]index.HeightCount, error) {
+	blocks, isValid := index.JoinHeightCounts(scope, response.GetHeights(), response.GetCounts())
+	checkpoint, err := ledger.CheckpointFromProto(response.GetCheckpoint())
+	if !isValid || err != nil || checkpoint.Height < scope.ThroughHeight {
+		return nil, apierror.New(apierror.Unavailable, "the list of heights is malformed, or has no checkpoint that covers height %d", scope.ThroughHeight)
+	}
+	if err := x.whole.linkCheckpoints(ctx, x.shardIndex, x.whole.source.Index.GetCheckpoint(), &checkpoint); err != nil {
+		return nil, err
+	}
+	return blocks, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/source/shard"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -64,9 +65,7 @@ func (s shardService) BatchListHeights(ctx context.Context, request *bcrv1.Batch
 		if request.GetEventLimit() > claim.MaxMembers+1 {
 			return nil, apierror.New(apierror.LimitExceeded, "event_limit is %d; the limit in a batch is %d", request.GetEventLimit(), claim.MaxMembers+1)
 		}
-		blocks, err := s.monitor.ListHeights(ctx, scope, index.Limit{EventCount: request.GetEventLimit(), Latest: request.GetLatest()})
-		heights, counts := index.SplitHeightCounts(blocks)
-		return &bcrv1.ListHeightsResponse{Heights: heights, Counts: counts}, err
+		return remote.ListWithCheckpoint(ctx, s.source.Index.Reader, s.monitor, scope, index.Limit{EventCount: request.GetEventLimit(), Latest: request.GetLatest()})
 	}
 	response := &bcrv1.BatchListHeightsResponse{}
 	return response, admission.RunTask(ctx, func() (err error) {

@@ -283,7 +283,9 @@ type ListHeightsResponse struct {
 	// In ascending order.
 	Heights []uint64 `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
 	// The number of the scope's events at each height.
-	Counts        []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Counts []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// As in CountEventsResponse. Only a shard's answer to another shard has it.
+	Checkpoint    *Checkpoint `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *ListHeightsResponse) GetHeights() []uint64 {
 func (x *ListHeightsResponse) GetCounts() []uint32 {
 	if x != nil {
 		return x.Counts
+	}
+	return nil
+}
+
+func (x *ListHeightsResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -640,10 +649,13 @@ const file_bcr_v1_index_proto_rawDesc = "" +
 	"\x05scope\x18\x01 \x01(\v2\r.bcr.v1.ScopeR\x05scope\x12\x1f\n" +
 	"\vevent_limit\x18\x02 \x01(\rR\n" +
 	"eventLimit\x12\x16\n" +
-	"\x06latest\x18\x03 \x01(\bR\x06latest\"G\n" +
+	"\x06latest\x18\x03 \x01(\bR\x06latest\"{\n" +
 	"\x13ListHeightsResponse\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\rR\x06counts\"\x14\n" +
+	"\x06counts\x18\x02 \x03(\rR\x06counts\x122\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
+	"checkpoint\"\x14\n" +
 	"\x12GetCoverageRequest\"\xcd\x01\n" +
 	"\x13GetCoverageResponse\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x1f\n" +
@@ -704,21 +716,22 @@ var file_bcr_v1_index_proto_depIdxs = []int32{
 	10, // 1: bcr.v1.CountEventsResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	11, // 2: bcr.v1.CountError.reason:type_name -> bcr.v1.Reason
 	12, // 3: bcr.v1.ListHeightsRequest.scope:type_name -> bcr.v1.Scope
-	7,  // 4: bcr.v1.GetCoverageResponse.segments:type_name -> bcr.v1.IndexSegment
-	13, // 5: bcr.v1.IndexSegment.heights:type_name -> bcr.v1.HeightRange
-	0,  // 6: bcr.v1.IndexService.CountEvents:input_type -> bcr.v1.CountEventsRequest
-	3,  // 7: bcr.v1.IndexService.ListHeights:input_type -> bcr.v1.ListHeightsRequest
-	5,  // 8: bcr.v1.IndexService.GetCoverage:input_type -> bcr.v1.GetCoverageRequest
-	8,  // 9: bcr.v1.IndexService.DownloadSegment:input_type -> bcr.v1.DownloadSegmentRequest
-	1,  // 10: bcr.v1.IndexService.CountEvents:output_type -> bcr.v1.CountEventsResponse
-	4,  // 11: bcr.v1.IndexService.ListHeights:output_type -> bcr.v1.ListHeightsResponse
-	6,  // 12: bcr.v1.IndexService.GetCoverage:output_type -> bcr.v1.GetCoverageResponse
-	9,  // 13: bcr.v1.IndexService.DownloadSegment:output_type -> bcr.v1.DownloadSegmentResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 4: bcr.v1.ListHeightsResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	7,  // 5: bcr.v1.GetCoverageResponse.segments:type_name -> bcr.v1.IndexSegment
+	13, // 6: bcr.v1.IndexSegment.heights:type_name -> bcr.v1.HeightRange
+	0,  // 7: bcr.v1.IndexService.CountEvents:input_type -> bcr.v1.CountEventsRequest
+	3,  // 8: bcr.v1.IndexService.ListHeights:input_type -> bcr.v1.ListHeightsRequest
+	5,  // 9: bcr.v1.IndexService.GetCoverage:input_type -> bcr.v1.GetCoverageRequest
+	8,  // 10: bcr.v1.IndexService.DownloadSegment:input_type -> bcr.v1.DownloadSegmentRequest
+	1,  // 11: bcr.v1.IndexService.CountEvents:output_type -> bcr.v1.CountEventsResponse
+	4,  // 12: bcr.v1.IndexService.ListHeights:output_type -> bcr.v1.ListHeightsResponse
+	6,  // 13: bcr.v1.IndexService.GetCoverage:output_type -> bcr.v1.GetCoverageResponse
+	9,  // 14: bcr.v1.IndexService.DownloadSegment:output_type -> bcr.v1.DownloadSegmentResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_index_proto_init() }
