@@ -97,6 +97,15 @@ func selectCertifiedFields(verdict *bcrv1.Verdict, readTimestamp uint64) *bcrv1.
 	return selected
 }
 
+// checkReadTimestamp bounds the date of a verdict by the chain, because a history has no wall clock. The recorded history has no dates.
+func (c *checker) checkReadTimestamp(op *operation, timestamp uint64) {
+	const maxSkewSeconds = 60
+	earliest := c.chain.timestamps[c.knownHeadEnd.getAt(op.Start)-1]
+	latest := c.chain.timestamps[c.chain.getEndHeight()-1] + uint64(defaultMaxHeadAge.Seconds())
+	c.expect(ruleCertificateStatement, op, timestamp == 0 || earliest <= timestamp+maxSkewSeconds && timestamp <= latest+maxSkewSeconds,
+		"the verdict is dated %d, expected %d to %d", timestamp, earliest, latest)
+}
+
 // checkCertificates ties each certificate to the verdicts of its response, which checkReads compares with the replay.
 func (c *checker) checkCertificates() {
 	for _, op := range c.operations {
@@ -107,6 +116,9 @@ func (c *checker) checkCertificates() {
 			signedTimestamp := response.GetCertificate().GetVerdict().GetSweptTimestamp()
 			c.checkCertificate(op, response.GetCertificate(), &bcrv1.Certificate{Policy: policy, Verdict: selectCertifiedFields(response.GetVerdict(), signedTimestamp)})
 			c.checkCertifiedVerdict(op, policy, response.GetCertificate().GetVerdict())
+			if response.GetVerdict().GetKind() != kindClean {
+				c.checkReadTimestamp(op, signedTimestamp)
+			}
 		case *bcrv1.CertifyBookResponse:
 			policy := c.resolvePolicy(op.Request.Message.(*bcrv1.CertifyBookRequest).GetPolicy())
 			for _, verdict := range response.GetVerdicts() {

@@ -364,6 +364,12 @@ func TestCompoundRulesDetectEachDefect(t *testing.T) {
 			certificate.Signatures[1] = certificate.Signatures[0]
 		})},
 		{"altered statement", ruleCertificateSigned, editCertificates(func(certificate *bcrv1.Certificate) { certificate.Verdict.SweptTimestamp++ })},
+		{"date long before the read", ruleCertificateStatement, editResponses(func(response *bcrv1.CertifyVerdictResponse) {
+			if signed := response.Certificate.Verdict; signed.Kind != kindClean {
+				signed.SweptTimestamp = 1
+				signed.FinalHeight = selectCertifiedFields(response.Verdict, 1).FinalHeight
+			}
+		})},
 		{"unsigned succession", ruleSignerSuccession, editCertificates(func(certificate *bcrv1.Certificate) {
 			certificate.SignerSet.Sequence++
 			certificate.Successions = []*bcrv1.Succession{{NextSet: certificate.SignerSet, Signatures: certificate.Signatures}}
