@@ -1,7 +1,7 @@
 # Promise check after the sharded source and the new leadership
 
-A model that wrote none of the product checked the changes since a05afb7. The machine had 32 cores at a load average of 80 to 480, and each
-run had three of them, so no time below is a measurement of speed. No run was repeated.
+A model that wrote none of the product checked the changes since a05afb7. The machine had 32 cores at a load average of 40 to 480, and each
+run had three of them, so no time below is a measurement of speed. Only the interrupted run was repeated, with another seed.
 
 ## Promises
 
@@ -24,14 +24,22 @@ Beside P1 to P6 of docs/guarantees.md:
 
 | Run | Commit | Size | Faults | Result |
 |---|---|---|---|---|
-HARNESS_ROWS
+| `faults`, seed 9101 | 6594fb6b | 3,000 claims | 16 | 0 violations in 298,805 checks |
+| `faults`, seed 9104, 7 replicas, sweep threshold 0 | 6594fb6b | 3,000 claims | 14 | 0 violations in 379,220 checks |
+| `faults-snapshots`, seed 9103 | 6594fb6b | 2,250 claims | 11 | 0 violations in 231,626 checks |
+| `leader-crashes`, seed 9102 | 6594fb6b | 11,400 claims | 9 | 0 violations in 262,670 checks |
+| `restart-loop`, seed 9107 | da6add7e | 2,400 claims | 2, one periodic | 0 violations in 225,359 checks |
+| `host-faults`, seed 9106 | da6add7e | 150,000 claims | 9 | 0 violations in 2,583,643 checks |
+| `late-evidence`, seed 9105 | 6594fb6b | 18,000 claims | 0 | No result. It shared its cores with two other clusters, and was interrupted after 10 minutes, in its read-back. |
+| `late-evidence`, seed 9108, at a load average of 40 to 75 | da6add7e | 18,000 claims | 0 | 0 violations in 2,320,115 checks |
 | `test/blackbox`, seed 9201, 5 replicas, 3 shards | 6594fb6b | 125,584 operations | 27 | 0 violations in 620,183 checks |
 | `test/blackbox`, seed 9202, 6 restored replicas, 3 shards | da6add7e | 131,960 operations | 31 | 0 violations in 575,362 checks |
+| `test/blackbox`, seed 9203, 7 replicas, 3 shards | 0158db23 | 129,879 operations | 29 | 0 violations in 557,592 checks |
 | Simulation, seeds 770000 to 770239 | 2449b15f | 1,440 runs | Random | 1 liveness failure, and no unsafe state |
 
-The black-box faults were kills and pauses of the leader, a kill of all replicas, empty disks, old disks (10, mostly while another voter was paused),
+The black-box faults were kills and pauses of the leader, a kill of all replicas, empty disks, old disks (15, mostly while another voter was paused),
 a flipped bit in `data/proven`, and a shard that was killed, paused or lost its index. The restored cluster's empty disks needed snapshots.
-The claims spanned 30,000 blocks, and so the stripes of every shard. The new rules compared 14,635 lists with 1.5M required members, 9,735 plans, and
+The claims spanned 30,000 blocks, and so the stripes of every shard. In the first two runs, the new rules compared 14,635 lists with 1.5M required members, 9,735 plans, and
 prepared claims with 632,000 members. 227 preparations failed or timed out, and none was short.
 
 **Upgrade.** a05afb7 wrote a source, an index and three replicas under the black-box load. The source and one replica were killed, all started
@@ -43,7 +51,8 @@ After `restore --freeze` and an unfreeze, the required members were exactly the 
 ## Findings
 
 1. **A shard on another chain shortens the answers of correct shards.** `PrepareClaim` gave 0 of 25 members and `FindOmissions` none, without an error, so a borrower
-   would lose the bond at any URL. Counts carry a checkpoint, but the listings between shards did not. FINDING1
+   would lose the bond at any URL. Counts carry a checkpoint, but the listings between shards did not. 0158db23 fixes it, with
+   `TestShardOnAnotherChainShortensNoAnswerOfACorrectShard`.
 2. **Three voters can wait forever.** One has an incomplete, compacted log and no state, and the others lose power before their first state sync. It asks for a
    snapshot that nobody has. No data is lost. The case is `TestRandomFaultsWithDamage -first-seed 770004 -seeds 1`, and its code is older than this change.
 
@@ -73,4 +82,4 @@ The 78 changed test files were compared with a05afb7. These differ in more than 
 - Separate machines, real power losses, gateways with shards, shards of an EVM chain, and the TypeScript client against a cluster with faults.
 - Segments of over 2^20 postings in a running cluster, which the shared counts and the owner scan need.
 - An unfreeze under load, and the rotation of a shard's attestors.
-- Anything after da6add7e.
+- Anything after 0158db23.
