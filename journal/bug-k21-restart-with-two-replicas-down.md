@@ -14,6 +14,7 @@ are cut off while 3, 4 and 5 acknowledge a claim; then 4 and 5 stop, and 3 resta
 claim. A marker of a clean shutdown does not help, because the old copy can have one too. Only a fact from outside the disk tells the two apart, such
 as a hardware counter or the word of the operator, which `vouch` is.
 
-**Fix.** Not attempted, for that reason.
+**Fix.** Not attempted for five voters, for that reason. Six voters need the same three witnesses and have them, so the deployment guide uses six hosts.
+`TestSixVotersSurviveARestartAfterTheLossOfAZone` and the workload `zone-loss` test that.
 
 **Test.** `TestKnownIssueRestartWithTwoReplicasDownEndsQuorum`, which is expected to fail.

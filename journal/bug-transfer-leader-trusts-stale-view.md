@@ -6,11 +6,13 @@ Found by an independent tester, a model. Reproduction: `transfer-leader-trusts-s
 
 **Cause.** A follower that was 200 ms behind still took 2 for the leader, and did nothing.
 
-**Fix.** If the target already seems to be the leader, the replica first makes a linearizable read.
+A follower that was replaying the target's earlier term reported it too (`transfer-leader-trusts-replayed-view`).
 
-**Failed attempt, undone.** A follower that is still replaying the target's earlier term reports it too (`transfer-leader-trusts-replayed-view`). Confirming after each handover fixed that,
-but a handover to a replica 190 ms away then caused over 20 elections (`handover-to-slow-replica-repeats-elections`). That case stays open, and has no test.
+**Fix.** The replica first makes a linearizable read, which brings it to the term in which the call began. Only a leader of that term or a later one counts.
 
-**Test.** `TestHandoverDoesNotTrustAnUnconfirmedLeader` fails without the fix.
+**Failed attempts.** Reading only if the target already seemed to lead missed the replayed term. Confirming after each handover, and repeating it, fixed that.
+But a replica 190 ms away is replaced as soon as it leads, which then caused over 20 elections (`handover-to-slow-replica-repeats-elections`). The read at the start repeats nothing.
 
-**Cost.** That read.
+**Tests.** `TestHandoverDoesNotTrustAnUnconfirmedLeader`, and `TestHandoverDoesNotTrustAReplayedTerm`, which failed in five of five runs without the fix.
+
+**Cost.** That read. A replica that cannot serve one refuses the command, which then tries another.

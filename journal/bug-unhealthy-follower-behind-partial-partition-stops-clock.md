@@ -1,4 +1,4 @@
-# An unhealthy follower and a partial partition stop the challenge clock (open)
+# An unhealthy follower and a partial partition stop the challenge clock
 
 **Found by:** an independent tester, which was a model.
 
@@ -9,11 +9,8 @@ on the leader had the same effect. The rate was 1 with either fault alone, and o
 **Cause:** The clock needs health reports from a majority, but a leader stays while any majority answers it. `shouldResign` considers only the leader's
 storage, so nothing hands over when ticks commit without such reports. Replicas 2 and 3 still hear the leader, and refuse the pre-votes of 4 and 5.
 
-**Fix:** None. A leader whose ticks earn no credit would have to hand over to a voter that reaches a healthy majority. It does not know its followers' links,
-and must not cause repeated elections when no such voter exists, as under an overload of all replicas.
+**Fix:** A follower that reaches a healthy majority deposes such a leader: see [leader-credit.md](leader-credit.md).
 
-**Tests:** `TestKnownIssuePartialPartitionWithUnhealthyFollowerStopsChallengeClock` shows the follower's case, each fault alone, and the isolated leader.
+**Test:** `TestLeaderWhoseMajorityAcceptsNoRefutationsIsReplaced` covers the follower's case, the leader's, and each fault alone.
 
 **Reproductions:** `unhealthy-follower-behind-partial-partition-stops-clock`.
-
-**Failed attempts:** No fix was tried. The bug was found late, and earlier changes to leadership had caused regressions.

@@ -1,5 +1,7 @@
 # Replacing a slow leader
 
+The rule in [leader-credit.md](leader-credit.md) has since replaced this one.
+
 With 200 ms of delay on the leader alone, a tick's report took over 400 ms and the challenge clock stood still. Raft saw nothing:
 heartbeats still arrived at their usual rate. With the leader's link at 20 Mbit/s, a handover came by chance after 18 s.
 

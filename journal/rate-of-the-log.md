@@ -1,0 +1,65 @@
+# The rate of the log: between zones, at high rates, and with a slower replica
+
+## Problem
+
+On separate machines, three zones 80 ms apart had a seal p99 of 14.7 s at 11,000 claims a second. A prototype with a fast apply stopped at 58,000 a second.
+At the highest load, a follower stayed `RECOVERING` in five runs of five.
+
+The simulation reproduces the rates and the follower, with production's limits and rates divided by 16 (`throughput_test.go`). Four causes showed:
+
+- At most 1 MiB could be committed and unapplied, which is 45 ms at 16,000 claims a second. A slow fsync or a long link commits in larger bursts than that, so the leader kept stopping while `Apply` idled.
+- The window was 200 ms of log, including the time in transit.
+- A batch had at most 256 KiB, every 3 ms, and the window at most 4 MiB. The lag at which a replica leaves service was 8 MiB, or 0.1 s at 58,000 a second.
+- The fastest majority sets the rate, so a replica that is 5% slower falls behind for as long as the load lasts.
+
+## Each change by itself
+
+Replicas apply 16,000 claims a second and fsync in 30 ms, except in the fourth column: 200,000 and 10 ms. The cells are claims a second unless they are a p99. The simulation is deterministic, and these are seed 1.
+
+| Change | One zone, overloaded | Three zones, overloaded | Three zones at 70%, p99 | Fast apply, 150,000 offered | Three zones at 70%, p99 from 2 s after a leader's crash |
+|---|---|---|---|---|---|
+| None | 11,178 | 11,462 | 1,144 ms | 42,220 | 1,193 ms |
+| Committed backlog of 100 ms | 14,819 | 12,544 | 662 ms | 42,220 | 479 ms |
+| Batches of 1/16 of the window, and a window of up to 32 MiB | 12,171 | 11,434 | 816 ms | 108,364 | 1,258 ms |
+| Pacing gain of 1.2, not 1.5, while `Apply` is the limit | 12,373 | 12,373 | 736 ms | 42,220 | 1,316 ms |
+| The window grows with the clock's steady latency | 11,178 | 11,169 | 1,254 ms | 42,220 | 1,195 ms |
+| A new leader's window starts at the last one's rate | 11,178 | 11,462 | 1,144 ms | 42,220 | 1,017 ms |
+| All (chosen) | 15,460 | 14,094 | 246 ms | 142,036 | 461 ms |
+
+Three zones thus reach 91% of one. The longer window gains nothing by itself, since the backlog limit stops the leader first.
+
+| Rejected, with the other changes | Three zones, overloaded | Clock |
+|---|---|---|
+| The window grows by a pinged round trip, and the backlog limit with it | 14,225 | 92 to 94% |
+| The same, with the lower gain | 14,837 | 95 to 96% |
+| The same, with a gain of 1.25 at all times | 14,826 | 97%, but a cold start took over 6 s to reach 70% |
+| The pinged round trip, with the backlog of 100 ms | 14,004 | 100%, but `TestClockKeepsPaceWhileApplyIsOverloaded` fails |
+
+That test showed the wrong guess. For the first 2.5 s of a term, a tick's deadline is 400 ms whatever the round trip, so the window may grow only when that deadline has. This also needs no ping.
+
+The cost is that up to 100 ms of committed work may precede a refutation, against 45 ms at 16,000 claims a second. A ready replica may be 750 ms behind, against 350 ms.
+
+## Slack
+
+| Option | Result |
+|---|---|
+| Wait for every follower that answers | Not built. One slow replica sets the rate, and one that stalls stops the writes. |
+| Leave the majority idle for a quarter of the time | Not built. The queued work hides a short pause, and a long one empties the window. |
+| Compare the replicas' busy time in `Apply` | Not built. It misses a slow link or disk, and says nothing once `Apply` is not the limit. |
+| Limit the rate to a share of the lagging replica's own, if that is two thirds of the peak (chosen) | Below |
+
+| One follower's capacity, with 125% or more offered | Before | After |
+|---|---|---|
+| 85% | 15,104 a second; out of service | 12,905; ready throughout |
+| 50% | 15,076; out of service | 15,419; out of service |
+| 100%, killed for 1 s or 2 s | Not measured | Ready 5.8 or 9.1 s after its start |
+
+The peak is needed because the load may grow slowly past a slow replica's capacity, which then looks like the cluster's. The first version measured bytes from Raft's match index. That misses a restarted replica,
+which gets no appends while its backlog is large. It also delayed writes by 119 ms for a slow replica of an idle cluster, so it now needs a peak of over 2 MiB a second.
+
+## What stands in the way
+
+A replica must apply what it missed. In a run of the whole book, one was down for 18 s, replayed 2 s and copied for 4 s, at 10,300 claims a second. At its 13,000 a second, that takes 19 s even if nothing is admitted.
+A return within 10 s then needs an `Apply` of over three times the load, or a snapshot in place of the log. A replica also applies nothing while it copies the log.
+
+The simulation did not reproduce the two unready remote replicas. It has no TCP windows, and this machine's kernel has no `netem`, so that needs separate machines.
