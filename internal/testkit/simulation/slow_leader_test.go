@@ -75,10 +75,15 @@ func TestLeadershipIsStableWhileAllReplicasAreDelayed(t *testing.T) {
 	}
 }
 
-var scaledLimits = core.Limits{
-	PendingBytes: 16 << 20 / loadScale, UnappliedBytes: 32 << 20 / loadScale, LagBytes: 8 << 20 / loadScale, ApplyBacklogBytes: 512 << 10 / loadScale,
-	BatchBytes: 1 << 20 / loadScale, SyncIntervalBytes: 32 << 20 / loadScale, RetainedBytes: 96 << 20 / loadScale,
-	MaxRetainedBytes: 1 << 30 / loadScale, SegmentBytes: 16 << 20 / loadScale,
+var scaledLimits = divideLimits(loadScale)
+
+// divideLimits returns the limits of production, divided by scale.
+func divideLimits(scale uint64) core.Limits {
+	return core.Limits{
+		PendingBytes: 16 << 20 / scale, UnappliedBytes: 32 << 20 / scale, LagBytes: 8 << 20 / scale, ApplyBacklogBytes: 512 << 10 / scale,
+		BatchBytes: 1 << 20 / scale, SyncIntervalBytes: 32 << 20 / scale, RetainedBytes: 96 << 20 / scale,
+		MaxRetainedBytes: 1 << 30 / scale, SegmentBytes: int(16 << 20 / scale),
+	}
 }
 
 func (c *cluster) startScaledLoad() {

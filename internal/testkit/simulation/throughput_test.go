@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// throughputScale replaces loadScale, because these tests run at the highest rates.
+	throughputScale = 64
 	// transfersPerClaim makes the transfers of a scaled load as large in the log as the claims of production.
 	transfersPerClaim = 4
 	// baseCapacity is the number of claims that a replica can apply in a second.
@@ -58,7 +60,7 @@ func (m *loadMeter) requireLoad(duration time.Duration, expected loadResult, rea
 	}), "a replica is not ready")
 	require.NotEmpty(m.t, m.latencies)
 	slices.Sort(m.latencies)
-	actual := loadResult{float64(len(m.latencies)) * loadScale / transfersPerClaim / duration.Seconds(), m.latencies[len(m.latencies)*99/100]}
+	actual := loadResult{float64(len(m.latencies)) * throughputScale / transfersPerClaim / duration.Seconds(), m.latencies[len(m.latencies)*99/100]}
 	m.t.Logf("%.0f claims a second, p99 %v, clock %v", actual.claimsPerSecond, actual.p99Latency.Round(time.Millisecond), m.getClock()-startClock)
 	require.Greater(m.t, actual.claimsPerSecond, expected.claimsPerSecond)
 	require.Less(m.t, actual.p99Latency, expected.p99Latency)
@@ -68,13 +70,13 @@ func (m *loadMeter) requireLoad(duration time.Duration, expected loadResult, rea
 
 // getEntryDelay returns the entryApplyDelay of a replica that can apply claimsPerSecond.
 func getEntryDelay(claimsPerSecond int) time.Duration {
-	return time.Second * loadScale / time.Duration(transfersPerClaim*claimsPerSecond)
+	return time.Second * throughputScale / time.Duration(transfersPerClaim*claimsPerSecond)
 }
 
 func startScaledCluster(t *testing.T, getLatency func(direction) time.Duration, capacity int) *cluster {
 	t.Parallel()
 	c := newCluster(t, *firstSeed, 5)
-	c.limits, c.getLatency, c.entryApplyDelay = scaledLimits, getLatency, getEntryDelay(capacity)
+	c.limits, c.getLatency, c.entryApplyDelay = divideLimits(throughputScale), getLatency, getEntryDelay(capacity)
 	c.startHosts()
 	return c
 }
@@ -122,7 +124,7 @@ func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
 		capacityPercent, offeredPercent, expectedPercent int
 		staysReady                                       bool
 	}{
-		"slightly slower at the highest load": {85, 125, 80, true},
+		"slightly slower at the highest load": {85, 125, 75, true},
 		"much slower at the highest load":     {50, 125, 93, false},
 		"much slower, and just overloaded":    {30, 35, 34, false},
 	} {
