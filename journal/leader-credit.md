@@ -36,10 +36,10 @@ In the simulation, with three seeds each:
 
 | Scenario | Before | After |
 |---|---|---|
-| Paused leader: clock rate after 3 s | 0 | Over 95% |
+| Paused leader, in one zone: clock rate after 3 s | 0 | Over 95% |
 | Bare majority with a stalled disk: write gap | 3.46 to 3.49 s | Under 1 s |
 | Bare majority that accepts no refutations: clock rate | 0 | Over 95% |
-| A link that flaps every 0.3 to 1 s: new terms in 20 s | 1 to 3, in 7 of 9 runs | 0 |
+| A link that flaps every 0.3 to 1 s | Elections in 7 of 9 runs | None |
 | Whoever leads is 250 ms slow: leaders in a minute | 75 | At most 5 |
 
 ## What went wrong

@@ -5,7 +5,7 @@
 On separate machines, three zones 80 ms apart had a seal p99 of 14.7 s at 11,000 claims a second. A prototype with a fast apply stopped at 58,000 a second.
 At the highest load, a follower stayed `RECOVERING` in five runs of five.
 
-The simulation reproduces the rates and the follower, with production's limits and rates divided by 16 (`throughput_test.go`). Four causes showed:
+The simulation reproduces the rates and the follower, with production's limits and rates divided by 16. `throughput_test.go` now divides them by 64, to be quick. Four causes showed:
 
 - At most 1 MiB could be committed and unapplied, which is 45 ms at 16,000 claims a second. A slow fsync or a long link commits in larger bursts than that, so the leader kept stopping while `Apply` idled.
 - The window was 200 ms of log, including the time in transit.
@@ -26,7 +26,7 @@ Replicas apply 16,000 claims a second and fsync in 30 ms, except in the fourth c
 | A new leader's window starts at the last one's rate | 11,178 | 11,462 | 1,144 ms | 42,220 | 1,017 ms |
 | All (chosen) | 15,460 | 14,094 | 246 ms | 142,036 | 461 ms |
 
-Three zones thus reach 91% of one. The longer window gains nothing by itself, since the backlog limit stops the leader first.
+Three zones thus reach 91% of one, and 88 to 89% when divided by 64. The longer window gains nothing by itself, since the backlog limit stops the leader first.
 
 | Rejected, with the other changes | Three zones, overloaded | Clock |
 |---|---|---|
@@ -52,14 +52,29 @@ The cost is that up to 100 ms of committed work may precede a refutation, agains
 |---|---|---|
 | 85% | 15,104 a second; out of service | 12,905; ready throughout |
 | 50% | 15,076; out of service | 15,419; out of service |
-| 100%, killed for 1 s or 2 s | Not measured | Ready 5.8 or 9.1 s after its start |
+| 100%, killed for 1 s (or for 2 s) | Not ready 10 s after its start | Ready after 5.8 or 9.1 s |
 
 The peak is needed because the load may grow slowly past a slow replica's capacity, which then looks like the cluster's. The first version measured bytes from Raft's match index. That misses a restarted replica,
 which gets no appends while its backlog is large. It also delayed writes by 119 ms for a slow replica of an idle cluster, so it now needs a peak of over 2 MiB a second.
+
+## The unready remote replicas
+
+With only a delay, every replica stayed ready. They left service once each connection between zones had a limit, as a TCP window gives it: the leader needs one of three remote replicas, so the fastest connection sets the rate.
+With limits of 10,000, 9,000 and 9,000 claims a second, and 11,000 offered, slack keeps all of them ready at about 8,900. The test now uses 8,500, and fails without slack. That scenario then showed two more faults:
+
+| Change | Clock rate |
+|---|---|
+| Slack alone | 77% |
+| Heartbeats carry the commit index while the window is in use. It had waited behind the queued appends, so a tick crossed that queue twice. | 90%, with one election |
+| A busy leader's credit counts up to a longer start delay. Its own window had made it look 190 ms away. | 94 to 99% in four seeds |
+
+## Real processes
+
+ZONES
 
 ## What stands in the way
 
 A replica must apply what it missed. In a run of the whole book, one was down for 18 s, replayed 2 s and copied for 4 s, at 10,300 claims a second. At its 13,000 a second, that takes 19 s even if nothing is admitted.
 A return within 10 s then needs an `Apply` of over three times the load, or a snapshot in place of the log. A replica also applies nothing while it copies the log.
 
-The simulation did not reproduce the two unready remote replicas. It has no TCP windows, and this machine's kernel has no `netem`, so that needs separate machines.
+The cause of the two unready remote replicas is inferred. This machine's kernel has no `netem`, and the harness's delay has no TCP window, so confirming it needs separate machines.

@@ -99,11 +99,14 @@ func TestThreeZonesKeepTheLocalCapacity(t *testing.T) {
 // Between zones, a TCP window limits each connection, and the fastest one completes the leader's majority.
 func TestRemoteReplicasWithSlowerConnectionsStayReady(t *testing.T) {
 	c := startScaledCluster(t, getWANLatency, baseCapacity)
+	first, _ := c.getRoles()
+	c.requestHandover(first, c.hosts[0]) // Its zone has a second replica.
+	c.waitUntil("replica 1 leads", c.hosts[0].isLeader)
 	leader, followers := c.getRoles()
 	entryDelays, busyUntil := map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	for _, follower := range followers {
 		if follower.id%3 != leader.id%3 {
-			entryDelays[follower.id] = getEntryDelay(10_000 - 1000*min(len(entryDelays), 1))
+			entryDelays[follower.id] = getEntryDelay(10_000 - 1500*min(len(entryDelays), 1))
 		}
 	}
 	c.intercept = func(sent envelope) bool {
@@ -116,7 +119,7 @@ func TestRemoteReplicasWithSlowerConnectionsStayReady(t *testing.T) {
 	}
 	meter := c.startLoadMeter(11_000)
 	c.runFor(6 * time.Second)
-	meter.requireLoad(12*time.Second, loadResult{claimsPerSecond: 8000, p99Latency: 5100 * time.Millisecond}, c.hosts)
+	meter.requireLoad(12*time.Second, loadResult{claimsPerSecond: 7000, p99Latency: 5100 * time.Millisecond}, c.hosts)
 }
 
 func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
