@@ -16,5 +16,6 @@ as a hardware counter or the word of the operator, which `vouch` is.
 
 **Fix.** Not attempted for five voters, for that reason. Six voters need the same three witnesses and have them, so the deployment guide uses six hosts.
 `TestSixVotersSurviveARestartAfterTheLossOfAZone` and the workload `zone-loss` test that.
+The longest write gap of that workload was 1.0 s on a quiet machine, and 1.9 and 3.0 s while other work saturated its four cores.
 
 **Test.** `TestKnownIssueRestartWithTwoReplicasDownEndsQuorum`, which is expected to fail.

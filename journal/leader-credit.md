@@ -30,7 +30,17 @@ would follow at 3 s. A leader that loses only large forwards credits it too. Tha
 
 ## Results
 
-RESULTS
+Five processes on four cores of a shared machine, with a load average of 10 to 180, and faults of 16 to 20 s. The three runs of each build alternated, except the first. No run had a violation.
+
+| Workload | Before | After |
+|---|---|---|
+| `paused-leader`: clock rate after 3 s | 0, 2%, 2% | 99.5 to 100% |
+| `bare-majority-stalled-disk`: write gap, ms | 3,561, 3,510, 3,520 | 746, 618, 612; in a further run 766 |
+| `bare-majority-shedding`: clock rate after 3 s | 0, 0, 0 | 99.6 to 100% |
+| `flapping-follower`: new terms | 6, 6, 6 | 0, 0, 0 |
+| `overload` on the small chain, at two to four times the capacity: new terms | 2, 0, 0 | 0, 2, 0 |
+
+A deposition takes two terms. `slow-leader` still replaces each of its three leaders, with a clock rate of 92 and 93%.
 
 In the simulation, with three seeds each:
 

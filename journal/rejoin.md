@@ -40,7 +40,8 @@ The promise needs no disk: a voter that restarts either fences, or adopts it fro
 | Restart every 1.5 s, with one replica down | Before | After |
 |---|---|---|
 | Simulation, one zone; three zones: clock rate | 88%; 76% | Over 95%, and no election |
-RESTART
+| `restart-loop`, three runs each: clock rate after 3 s | 87%, 86%, 87% | 99 to 100% |
+| The same: new terms | 14, 14, 14 | 0, 0, 0 |
 
 With the check of the promise removed, `TestForgottenVoteElectsNoCandidateThatLacksALaterWrite` elects D in every seed. Its first version passed with that bug, because D's campaign timed out
 during its pause; the test now stops D's clock too. No test fails without the adoption from the leader. A restarted voter copies the leader's log, which nearly always makes it refuse D anyway.
