@@ -1,6 +1,6 @@
 //go:build !linux
 
-package bodystore
+package packstore
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 

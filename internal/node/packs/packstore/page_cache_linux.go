@@ -1,4 +1,4 @@
-package bodystore
+package packstore
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"

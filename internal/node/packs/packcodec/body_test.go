@@ -1,4 +1,4 @@
-package bodystore
+package packcodec
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ func packTransfers(memberCount int) (members []byte) {
 }
 
 func requireDecompressed(t *testing.T, expectedMembers, body []byte) {
-	members, err := Decompress(body)
+	members, err := DecompressBody(body)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expectedMembers, members))
 }
@@ -65,7 +65,7 @@ func TestIncompressibleMembersFitMaxBodyBytes(t *testing.T) {
 	require.Len(t, members, bodycodec.MaxMembersSize)
 	body := bodycodec.CompressMembers(members)
 	requireDecompressed(t, members, body)
-	require.LessOrEqual(t, len(body), MaxBodyBytes)
+	require.LessOrEqual(t, len(body), bodycodec.MaxBodySize)
 }
 
 func TestDecompressReadsZstdBodies(t *testing.T) {
@@ -80,24 +80,24 @@ func TestDecompressReadsZstdBodies(t *testing.T) {
 func TestDecompressReadsEncoding2Fixture(t *testing.T) {
 	body, err := os.ReadFile("testdata/encoding-2.body")
 	require.NoError(t, err)
-	require.NoError(t, Verify(body, common.HexToHash("0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d")))
-	members, err := Decompress(body)
+	require.NoError(t, VerifyBody(body, common.HexToHash("0xc299578449b5dec8986f9f7d2b6cea33118147bb9c30a7914103e116052bb52d")))
+	members, err := DecompressBody(body)
 	require.NoError(t, err)
 	require.Equal(t, body, bodycodec.CompressMembers(members), "the canonical body is a wire format")
 }
 
 func TestDecompressRejectsOversizedContent(t *testing.T) {
-	_, err := Decompress(bodycodec.CompressMembers(make([]byte, bodycodec.MaxMembersSize+1)))
+	_, err := DecompressBody(bodycodec.CompressMembers(make([]byte, bodycodec.MaxMembersSize+1)))
 	require.Error(t, err)
 }
 
 func TestDecompressRejectsWrongLength(t *testing.T) {
 	body := bodycodec.CompressMembers(packTransfers(10))
 	for length := 1; length < len(body); length++ {
-		_, err := Decompress(body[:length])
+		_, err := DecompressBody(body[:length])
 		require.ErrorContains(t, err, "malformed", "length %d", length)
 	}
-	_, err := Decompress(append(body, 0))
+	_, err := DecompressBody(append(body, 0))
 	require.ErrorContains(t, err, "malformed")
 }
 
@@ -105,7 +105,7 @@ func FuzzDecompress(f *testing.F) {
 	f.Add(packTransfers(10))
 	f.Add(bodycodec.CompressMembers(packTransfers(10)))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		members, _ := Decompress(input)
+		members, _ := DecompressBody(input)
 		require.LessOrEqual(t, len(members), bodycodec.MaxMembersSize)
 		requireDecompressed(t, input, bodycodec.CompressMembers(input))
 	})

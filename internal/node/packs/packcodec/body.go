@@ -1,4 +1,4 @@
-package bodystore
+package packcodec
 
 import (
 	"fmt"
@@ -11,9 +11,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 )
 
-// MaxBodyBytes is the size limit of a stored body.
-const MaxBodyBytes = bodycodec.MaxBodySize
-
 // getZstdDecoder returns the decoder of the bodies that v0.1.0 wrote. No zstd frame starts with bodycodec.BodyFormat.
 var getZstdDecoder = sync.OnceValue(func() *zstd.Decoder {
 	// The constructor fails only for invalid options.
@@ -21,8 +18,8 @@ var getZstdDecoder = sync.OnceValue(func() *zstd.Decoder {
 	return decoder
 })
 
-// Decompress returns the packed members in a body. It fails if they exceed bodycodec.MaxMembersSize.
-func Decompress(body []byte) (members []byte, err error) {
+// DecompressBody returns the packed members in a body. It fails if they exceed bodycodec.MaxMembersSize.
+func DecompressBody(body []byte) (members []byte, err error) {
 	if len(body) > 0 && body[0] == bodycodec.BodyFormat {
 		members, err = bodycodec.DecompressBody(body)
 	} else {
@@ -35,9 +32,9 @@ func Decompress(body []byte) (members []byte, err error) {
 	return members, nil
 }
 
-// Verify returns an error unless body holds members with expectedRoot.
-func Verify(body []byte, expectedRoot common.Hash) error {
-	members, err := Decompress(body)
+// VerifyBody returns an error unless body holds members with expectedRoot.
+func VerifyBody(body []byte, expectedRoot common.Hash) error {
+	members, err := DecompressBody(body)
 	if err != nil {
 		return err
 	}
