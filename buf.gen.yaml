@@ -10,4 +10,8 @@ plugins:
   - local: [go, tool, protoc-gen-go-vtproto]
     out: .
     opt: [module=github.com/wuyan-lending/bcr, features=unmarshal_unsafe]
-    types: [bcr.internal.registry.v1.Seal, bcr.internal.replication.v1.Payload]
+    types: [bcr.internal.replication.v1.Payload]
+  - local: [go, tool, protoc-gen-go-vtproto]
+    out: .
+    opt: [module=github.com/wuyan-lending/bcr, features=unmarshal_unsafe+marshal+size]
+    types: [bcr.internal.registry.v1.Seal, bcr.internal.registry.v1.SealBatch, bcr.internal.registry.v1.ProvenEvents]

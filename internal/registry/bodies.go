@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
@@ -17,6 +19,9 @@ type Body struct {
 	External bool
 	// Inline is Seal.InlineBody.
 	Inline []byte
+	// Pack has the number 0 unless it holds the body. Offset and Size are the Seal's BodyOffset and BodySize.
+	Pack         Pack
+	Offset, Size uint32
 }
 
 func describeBody(record *registrypb.Claim) Body {
@@ -25,6 +30,8 @@ func describeBody(record *registrypb.Claim) Body {
 		MembersRoot: getMembersRoot(record),
 		MemberCount: record.GetMemberCount(),
 		External:    record.GetHasExternalBody(),
+		Offset:      record.GetBodyOffset(),
+		Size:        record.GetBodySize(),
 	}
 }
 
@@ -35,7 +42,13 @@ func (v *View) GetBody(sequence Sequence) (Body, error) {
 		return Body{}, err
 	}
 	body := describeBody(record)
-	if body.MemberCount > 0 && !body.External {
+	if number := PackNumber(record.GetPackNumber()); number != 0 {
+		packs, err := v.ListPacks(number-1, 1)
+		if len(packs) == 0 {
+			return Body{}, cmp.Or(err, v.database.recordCorruption("pack %d of claim %d is missing", number, sequence))
+		}
+		body.Pack = packs[0]
+	} else if body.MemberCount > 0 && !body.External {
 		body.Inline, err = v.getLoggedValue(inlineBodyTable, sequence)
 	}
 	return body, err

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -24,6 +25,10 @@ func (l *claimLoader) describeSeal(stored storedClaim, encode func(*claim.Claim)
 		l.lastCheckpoint = checkpoint.ToProto()
 	}
 	_, burned := claim.SplitBond(record.GetBond())
+	var signature string
+	if len(record.GetSignature()) > 0 {
+		signature = hexutil.Encode(record.GetSignature())
+	}
 	return &bcrv1.SealedClaim{
 		ClaimId:  getID(record).Hex(),
 		Sequence: uint64(stored.sequence),
@@ -42,6 +47,7 @@ func (l *claimLoader) describeSeal(stored storedClaim, encode func(*claim.Claim)
 		BurnIfRefuted:     burned,
 		RemainingWindowMs: record.GetWindowMs(),
 		SeriesId:          record.GetSeriesId(),
+		Signature:         signature,
 	}, nil
 }
 

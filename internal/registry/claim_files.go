@@ -76,11 +76,11 @@ func (d *database) openClaimFiles(config Config, lastSequence Sequence) error {
 }
 
 // appendClaim stores the claim that seal creates. record is its encoded record.
-func (f *claimFiles) appendClaim(sequence Sequence, seal *registrypb.Seal, record []byte) error {
+func (f *claimFiles) appendClaim(sequence Sequence, seal pendingSeal, record []byte) error {
 	return cmp.Or(
 		f.logs[claimTable].Append(uint64(sequence), record),
 		f.logs[positionsTable].Append(uint64(sequence), seal.GetPositions()),
-		f.logs[inlineBodyTable].Append(uint64(sequence), seal.GetInlineBody()),
+		f.logs[inlineBodyTable].Append(uint64(sequence), seal.inlineBody),
 		f.indexClaim(sequence, seal.GetClaim()),
 	)
 }

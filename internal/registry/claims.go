@@ -211,3 +211,8 @@ func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(seq
 func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
 	return r.getLoggedValue(positionsTable, sequence)
 }
+
+// GetMemberKinds returns the Seal.MemberKinds of the claim with sequence, or nil if a rules version below 5 sealed it.
+func (r *reader) GetMemberKinds(sequence Sequence) ([]byte, error) {
+	return r.getBytes(memberKindsTable.makeKey(uint64(sequence)))
+}

@@ -12,100 +12,6 @@ import (
 // The proposer of a command verifies account signatures, members and the operator's credential. Apply verifies
 // everything else, including the proofs of omissions and the attestations of checkpoints.
 
-// Seal is a verified claim that is ready to be proposed.
-type Seal struct {
-	// ID is Claim.ID().
-	ID      common.Hash
-	Claim   *claim.Claim
-	Members claim.VerifiedMembers
-	// Checkpoint is the committed checkpoint under which the members were verified.
-	Checkpoint ledger.Checkpoint
-	// ThroughTimestamp is the timestamp of the block at Claim.ThroughHeight.
-	ThroughTimestamp uint64
-	// PrecedingTimestamp is that of the block before it, and is needed only if Claim.NeedsPrecedingTimestamp.
-	PrecedingTimestamp uint64
-	// Gateway is set by the replica that received the seal from a gateway.
-	Gateway Gateway
-	// FilterKnown is the result of View.HasFilter.
-	FilterKnown bool
-	// AbsentAtIndex is the commit index of a view in which ID has no stored result. A recent one saves every
-	// replica a lookup on disk; 0 is always valid.
-	AbsentAtIndex CommitIndex
-	// FirstUnseenSequence is that of the request. It is 0 for an unconditional seal.
-	FirstUnseenSequence Sequence
-	// InlineBody is stored as it is. It is empty if the claim has no members or its body is external.
-	InlineBody []byte
-	// A seal with an external body is stale unless its entry has an index of at most KeepUntilIndex, and the Term
-	// and ConfigurationIndex under which the body writes began.
-	KeepUntilIndex, ConfigurationIndex CommitIndex
-	Term                               uint64
-}
-
-// listEvents returns the members that the match index gets.
-func (s *Seal) listEvents() []ledger.Event {
-	if !s.Claim.IsAllWallet() {
-		return s.Members.LastMatches
-	}
-	events, _ := s.Members.Members.Decode() // Verification has decoded them.
-	return events
-}
-
-// buildRecord returns the record of seal without the fields that apply sets.
-func buildRecord(seal *Seal) *registrypb.Claim {
-	statement := seal.Claim
-	record := &registrypb.Claim{
-		Id:               seal.ID[:],
-		Account:          statement.Account[:],
-		RegistryEpoch:    statement.RegistryEpoch,
-		Salt:             statement.Salt[:],
-		ExpiryClockMs:    statement.ExpiryClockMs,
-		FromHeight:       statement.FromHeight,
-		ThroughHeight:    statement.ThroughHeight,
-		Bond:             statement.Bond,
-		WindowMs:         statement.WindowMs,
-		AttestorEpoch:    seal.Checkpoint.AttestorEpoch,
-		CheckpointHeight: seal.Checkpoint.Height,
-		ThroughTimestamp: seal.ThroughTimestamp,
-		MemberCount:      statement.MemberCount,
-	}
-	record.FromLogIndex, record.EndLogIndex, record.PrecedingTimestamp = statement.FromLogIndex, statement.EndLogIndex, seal.PrecedingTimestamp
-	if statement.MemberCount > 0 {
-		record.MembersRoot = statement.MembersRoot[:]
-		record.HasExternalBody = len(seal.InlineBody) == 0
-	}
-	if statement.Subject != nil {
-		record.Subject = statement.Subject[:]
-	}
-	return record
-}
-
-// EncodeSeal returns the command that seals a claim and moves its bond to escrow.
-func EncodeSeal(seal *Seal) []byte {
-	statement := seal.Claim
-	message := &registrypb.Seal{
-		Claim:              buildRecord(seal),
-		IsAllWallet:        statement.IsAllWallet(),
-		RegistryId:         statement.RegistryID[:],
-		SourceId:           statement.SourceID[:],
-		FilterHash:         statement.Filter.Hash().Bytes(),
-		Positions:          seal.Members.Positions,
-		InlineBody:         seal.InlineBody,
-		AbsentAtIndex:      uint64(seal.AbsentAtIndex),
-		KeepUntilIndex:     uint64(seal.KeepUntilIndex),
-		Term:               seal.Term,
-		ConfigurationIndex: uint64(seal.ConfigurationIndex),
-	}
-	message.GatewayVerification = buildVerification(seal)
-	message.FirstUnseenSequence = uint64(seal.FirstUnseenSequence)
-	if !seal.FilterKnown {
-		message.Filter = statement.Filter.Encode()
-	}
-	for _, event := range seal.listEvents() {
-		message.Events = append(message.Events, event.AppendPacked(nil))
-	}
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Seal{Seal: message}})
-}
-
 // EncodeRefutation returns the command that refutes an open claim and pays payee.
 func EncodeRefutation(claimID common.Hash, payee common.Address, proof *ledger.EventProof) []byte {
 	omission := &registrypb.Omission{ClaimId: claimID[:], Proof: proof.ToProto(), Payee: payee[:]}
@@ -119,8 +25,8 @@ func EncodeEvidence(claimID common.Hash, proof *ledger.EventProof) []byte {
 }
 
 // EncodeTransfer returns the command that moves funds.
-func EncodeTransfer(transfer *claim.Transfer) []byte {
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Transfer{Transfer: transfer.ToProto()}})
+func EncodeTransfer(transfer *claim.Transfer, signature claim.Signature) []byte {
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Transfer{Transfer: transfer.ToProto()}, TransferSignature: signature[:]})
 }
 
 // EncodeWatermark returns the command that advances a designated watcher's watermark.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"math"
 	"sort"
 
@@ -56,7 +57,7 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex CommitIndex)
 }
 
 // feedPage merges the two sources of decisions by commit index: claimTable for seals, and feedTable for the rest.
-// An entry is one command, so no commit index is in both.
+// An entry is one command, so no commit index is in both. The ordinal of a seal is its position among those of its entry.
 type feedPage struct {
 	*claimLoader
 	feed        tableCursor
@@ -70,16 +71,23 @@ func (p *feedPage) appendDecisions(throughIndex CommitIndex) (CommitIndex, error
 	if CommitIndex(p.next.GetCommitIndex()) > throughIndex {
 		return throughIndex, nil
 	}
-	sequence, err := p.findFirstSeal(CommitIndex(p.next.GetCommitIndex() + min(uint64(p.next.GetOrdinal()), 1)))
+	sequence, err := p.findSealAtCursor()
 	if err != nil {
 		return 0, err
 	}
-	for len(p.decisions) < minDecisionsPerPage && p.filterBytes < maxPageFilterBytes {
+	for {
 		seal := &registrypb.Claim{SealIndex: math.MaxUint64}
 		if sequence <= p.counters.LastSequence {
 			if seal, err = p.loadRecord(sequence); err != nil {
 				return 0, err
 			}
+		}
+		if len(p.decisions) >= minDecisionsPerPage || p.filterBytes >= maxPageFilterBytes {
+			if seal.GetSealIndex() == p.next.GetCommitIndex() {
+				return getSealIndex(seal) - 1, nil
+			}
+			// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
+			return CommitIndex(p.next.GetCommitIndex()), nil
 		}
 		key, value, err := p.feed.seekKey(feedTable.makeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
 		switch {
@@ -97,24 +105,37 @@ func (p *feedPage) appendDecisions(throughIndex CommitIndex) (CommitIndex, error
 			return 0, err
 		}
 	}
-	// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
-	return CommitIndex(p.next.GetCommitIndex()), nil
+}
+
+// findSealAtCursor returns the sequence of the first seal that does not precede the cursor, or LastSequence+1.
+func (p *feedPage) findSealAtCursor() (Sequence, error) {
+	commitIndex := CommitIndex(p.next.GetCommitIndex())
+	first, err := p.findFirstSeal(commitIndex)
+	if err != nil || p.next.GetOrdinal() == 0 {
+		return first, err
+	}
+	end, err := p.findFirstSeal(commitIndex + 1)
+	return min(first+Sequence(p.next.GetOrdinal()), end), err
 }
 
 // findFirstSeal returns the sequence of the first claim sealed at or after commitIndex, or LastSequence+1.
 func (l *claimLoader) findFirstSeal(commitIndex CommitIndex) (Sequence, error) {
-	// Each seal takes a commit index of its own, so a recent index leaves few candidates.
-	laterEntryCount := l.counters.CommitIndex + 1 - min(commitIndex, l.counters.CommitIndex+1)
-	candidateCount := min(Sequence(laterEntryCount), l.counters.LastSequence)
-	first := l.counters.LastSequence - candidateCount + 1
 	var searchErr error
-	offset := sort.Search(int(candidateCount), func(i int) bool {
-		record, err := l.loadRecord(first + Sequence(i))
-		if err != nil {
-			searchErr = err
-		}
+	isSealedSince := func(sequence Sequence) bool {
+		record, err := l.loadRecord(sequence)
+		searchErr = cmp.Or(searchErr, err)
 		return getSealIndex(record) >= commitIndex
-	})
+	}
+	// Most cursors are recent, so the search first steps back from the last claim, by doubling distances.
+	first, end := Sequence(1), l.counters.LastSequence+1
+	for distance := Sequence(1); distance < end; distance *= 2 {
+		if !isSealedSince(end - distance) {
+			first = end - distance + 1
+			break
+		}
+		end -= distance
+	}
+	offset := sort.Search(int(end-first), func(i int) bool { return isSealedSince(first + Sequence(i)) })
 	return first + Sequence(offset), searchErr
 }
 
@@ -132,7 +153,11 @@ func (p *feedPage) appendDecision(commitIndex CommitIndex, ordinal uint32, clock
 func (p *feedPage) appendSeal(sealed storedClaim) error {
 	described, err := p.describeSeal(sealed, (*claim.Claim).ToEncodedProto)
 	p.filterBytes += len(described.GetClaim().GetScope().GetFilter().GetEncoded())
-	p.appendDecision(getSealIndex(sealed.record), 0, ClockReading(sealed.record.GetSealClockMs())).Kind = &bcrv1.Decision_Seal{Seal: described}
+	var ordinal uint32
+	if sealed.record.GetSealIndex() == p.next.GetCommitIndex() {
+		ordinal = p.next.GetOrdinal()
+	}
+	p.appendDecision(getSealIndex(sealed.record), ordinal, ClockReading(sealed.record.GetSealClockMs())).Kind = &bcrv1.Decision_Seal{Seal: described}
 	return err
 }
 

@@ -60,8 +60,8 @@ func (r *reader) CheckGateway(gatewayID uint64) error {
 
 // checkGatewayVerification refuses a seal from a gateway that is revoked, or whose headers are not this registry's. Each
 // refusal is retryable and thus not stored, because it says nothing about the claim.
-func (t *transaction) checkGatewayVerification(seal *registrypb.Seal) error {
-	verification, record := seal.GetGatewayVerification(), seal.GetClaim()
+func (t *transaction) checkGatewayVerification(seal pendingSeal) error {
+	verification, record := seal.context.GetGatewayVerification(), seal.GetClaim()
 	if verification == nil {
 		return nil
 	}

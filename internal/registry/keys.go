@@ -31,6 +31,8 @@ const (
 	evidenceTable    table = 'l' // sequence, height, log index -> ()
 	seriesClaimTable table = 'n' // series id, through height -> sequence as a varint, for each claim in a Run
 	backfillTable    table = 'o' // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
+	packTable        table = 'j' // pack number -> Pack
+	memberKindsTable table = 'm' // sequence -> Seal.MemberKinds
 	positionsTable   table = 'p' // sequence -> claim.Positions
 	conditionTable   table = 'q' // account, filter hash, subject -> sequence of the last conditional seal
 	rotationTable    table = 'r' // attestor epoch -> Rotation

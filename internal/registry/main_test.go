@@ -66,7 +66,7 @@ func sealEmptyClaims(state *registrytest.Registry, count int) {
 }
 
 func encodeTransfer(state *registrytest.Registry, recipient common.Address, amount uint64) []byte {
-	return registry.EncodeTransfer(&claim.Transfer{Authorization: state.NewAuthorization(), Recipient: recipient, Amount: amount})
+	return registry.EncodeTransfer(&claim.Transfer{Authorization: state.NewAuthorization(), Recipient: recipient, Amount: amount}, claim.Signature{})
 }
 
 func requireRefusal(t testing.TB, expected apierror.Reason, result registry.Result) {

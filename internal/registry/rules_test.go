@@ -94,7 +94,7 @@ func applyRefusedRequests(state *registrytest.Registry) (results []registry.Resu
 		statement := state.NewClaim(0, 9)
 		edit(statement)
 		results = append(results, state.Apply(registry.EncodeSeal(state.BuildSeal(statement))))
-		state.Apply(registry.EncodeTransfer(&claim.Transfer{Authorization: statement.Authorization, Recipient: borrower, Amount: 1}))
+		state.Apply(registry.EncodeTransfer(&claim.Transfer{Authorization: statement.Authorization, Recipient: borrower, Amount: 1}, claim.Signature{}))
 	}
 	return results
 }

@@ -194,7 +194,7 @@ func fundAccounts(state *registrytest.Registry, sender common.Address, recipient
 	for _, recipient := range recipients {
 		transfer := claim.Transfer{Authorization: state.NewAuthorization(), Recipient: recipient, Amount: bond}
 		transfer.Account = sender
-		state.MustApply(registry.EncodeTransfer(&transfer))
+		state.MustApply(registry.EncodeTransfer(&transfer, claim.Signature{}))
 	}
 }
 

@@ -28,6 +28,7 @@ type state struct {
 	maxSealedTimestamp uint64
 	// migratedThrough is the last claim whose span has the current format, and whose status is counted. See migrateSpans.
 	migratedThrough Sequence
+	packCount       PackNumber
 }
 
 // counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
@@ -83,6 +84,10 @@ type settings struct {
 	// operatorIndex is the commit index of the operator's last command, and operatorNonce its nonce, or 0 if it was refused.
 	operatorIndex CommitIndex
 	operatorNonce uint64
+	// These are as in registrypb.Settings.
+	archive             *registrypb.Archive
+	archivedThroughPack PackNumber
+	hasArchivedPack     bool
 }
 
 // isRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
@@ -125,6 +130,7 @@ func (s *settings) toProto() *registrypb.Settings {
 		OperatorIndex:    uint64(s.operatorIndex),
 		OperatorNonce:    s.operatorNonce,
 	}
+	message.Archive, message.ArchivedThroughPack, message.HasArchivedPack = s.archive, uint64(s.archivedThroughPack), s.hasArchivedPack
 	// An empty message would change the bytes that entries of earlier rules versions store.
 	if len(s.designated.Keepers)+len(s.designated.Relays) > 0 {
 		message.DesignatedAccounts = s.designated.ToProto()
@@ -151,6 +157,7 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 		operatorIndex:    CommitIndex(message.GetOperatorIndex()),
 		operatorNonce:    message.GetOperatorNonce(),
 	}
+	s.archive, s.archivedThroughPack, s.hasArchivedPack = message.GetArchive(), PackNumber(message.GetArchivedThroughPack()), message.GetHasArchivedPack()
 	var sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr error
 	s.designated, designatedErr = claim.DesignatedAccountsFromProto(message.GetDesignatedAccounts())
 	s.source, s.attestors, sourceErr = ledger.SourceFromProto(message.GetSource())
@@ -186,6 +193,13 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 	loaded.maxFinalSequence = loaded.counters.LastSequence
 	var err error
 	if loaded.migratedThrough, err = source.loadMigratedThrough(); err != nil {
+		return state{}, err
+	}
+	err = source.scanInOrder(packTable.makeKey(), packTable.makeUpperBound(), true, func(key, _ []byte) (bool, error) {
+		loaded.packCount = PackNumber(readNumber(key[1:], 0))
+		return false, nil
+	})
+	if err != nil {
 		return state{}, err
 	}
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {

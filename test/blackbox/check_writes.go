@@ -97,6 +97,7 @@ func (c *checker) checkAcknowledgement(op *operation) {
 		expected := &bcrv1.AppliedTransfer{
 			TransferId: key, Sender: transfer.GetAuthorization().GetAccount(),
 			Recipient: transfer.GetRecipient(), Amount: transfer.GetAmount(),
+			Transfer: transfer, Signature: request.GetSignature(),
 		}
 		c.expect(ruleTransferStored, op,
 			decision.GetCursor().GetCommitIndex() == index && proto.Equal(decision.GetTransfer(), expected),

@@ -5,7 +5,7 @@ import "io"
 
 // RulesVersion is written into every new entry. A release that applies any entry differently must raise it and keep
 // the earlier rules for earlier entries, because each replica is upgraded at its own applied index.
-const RulesVersion = 4
+const RulesVersion = 5
 
 // CommitIndex is the position of a committed entry in the log. The initial state has index 0.
 type CommitIndex uint64

@@ -49,10 +49,11 @@ func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransf
 	if transfer.Recipient == (common.Address{}) {
 		return nil, apierror.New(apierror.InvalidArgument, "recipient is the zero address, from which nobody can spend")
 	}
-	if err := verifySignature(ctx, &transfer, request.GetSignature()); err != nil {
+	signature, err := verifySignature(ctx, &transfer, request.GetSignature())
+	if err != nil {
 		return nil, err
 	}
-	write := newNormalWrite(registry.EncodeTransfer(&transfer))
+	write := newNormalWrite(registry.EncodeTransfer(&transfer, signature))
 	write.admit = s.admitTransfer
 	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
@@ -67,7 +68,7 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 	if err != nil {
 		return nil, err
 	}
-	if err := verifySignature(ctx, &watermark, request.GetSignature()); err != nil {
+	if _, err := verifySignature(ctx, &watermark, request.GetSignature()); err != nil {
 		return nil, err
 	}
 	// Behind queued seals, a watermark would make the watchers appear slow. Its priority bypasses backpressure, so the key
@@ -140,10 +141,10 @@ type signedMessage interface {
 	VerifySignature(claim.Signature) error
 }
 
-func verifySignature(ctx context.Context, message signedMessage, signatureText string) error {
+func verifySignature(ctx context.Context, message signedMessage, signatureText string) (claim.Signature, error) {
 	signature, err := claim.ParseSignature(signatureText)
 	if err != nil {
-		return err
+		return signature, err
 	}
-	return admission.RunTask(ctx, func() error { return message.VerifySignature(signature) })
+	return signature, admission.RunTask(ctx, func() error { return message.VerifySignature(signature) })
 }

@@ -223,8 +223,12 @@ func (f *sweepFeed) readBatch(view *registry.View, firstSequence, endSequence re
 		batch.nextSequence = registry.Sequence(last.Sequence + 1)
 	}
 	if batch.isPartial = batch.nextSequence <= view.LastSequence(); batch.isPartial {
-		// Each log entry seals at most one claim, so the claims left out have higher commit indexes.
-		batch.commitIndex = registry.CommitIndex(last.CommitIndex)
+		// A watcher signs this index as passed, so it must precede every claim that is left out. Those of one entry share an index.
+		following, err := view.AppendSweepRecords(nil, batch.nextSequence, 1)
+		if err != nil {
+			return nil, err
+		}
+		batch.commitIndex = registry.CommitIndex(min(last.CommitIndex, following[0].CommitIndex-1))
 	}
 	return batch, nil
 }

@@ -118,7 +118,7 @@ func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
 	state := registrytest.New(t)
 	transferFunds := func() uint64 {
 		transfer := &claim.Transfer{Authorization: state.NewAuthorization(), Recipient: registrytest.Watcher, Amount: 5}
-		return uint64(state.MustApply(registry.EncodeTransfer(transfer)).CommitIndex)
+		return uint64(state.MustApply(registry.EncodeTransfer(transfer, claim.Signature{})).CommitIndex)
 	}
 	state.AddBlocks(3, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
 	unrefuted := state.Seal(state.NewClaim(0, 2), ledger.Position{})

@@ -27,7 +27,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
-	//	*Command_Seal
+	//	*Command_SingleSeal
+	//	*Command_SealBatch
 	//	*Command_Refutation
 	//	*Command_Evidence
 	//	*Command_Transfer
@@ -46,7 +47,11 @@ type Command struct {
 	//	*Command_OversizedBlock
 	//	*Command_SignerChange
 	//	*Command_PolicyDate
+	//	*Command_SetArchive
+	//	*Command_VerifiedPacks
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The account's signature of transfer, from rules version 5 on.
+	TransferSignature []byte `protobuf:"bytes,21,opt,name=transfer_signature,json=transferSignature,proto3" json:"transfer_signature,omitempty"`
 	// Set in each command of the operator. Without a kind, the command only takes its position in their order.
 	OperatorCommandId *OperatorCommandId `protobuf:"bytes,50,opt,name=operator_command_id,json=operatorCommandId,proto3" json:"operator_command_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -90,10 +95,19 @@ func (x *Command) GetKind() isCommand_Kind {
 	return nil
 }
 
-func (x *Command) GetSeal() *Seal {
+func (x *Command) GetSingleSeal() *SingleSeal {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Seal); ok {
-			return x.Seal
+		if x, ok := x.Kind.(*Command_SingleSeal); ok {
+			return x.SingleSeal
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSealBatch() *SealBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SealBatch); ok {
+			return x.SealBatch
 		}
 	}
 	return nil
@@ -261,6 +275,31 @@ func (x *Command) GetPolicyDate() string {
 	return ""
 }
 
+func (x *Command) GetSetArchive() *Archive {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetArchive); ok {
+			return x.SetArchive
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetVerifiedPacks() *VerifiedPacks {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_VerifiedPacks); ok {
+			return x.VerifiedPacks
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTransferSignature() []byte {
+	if x != nil {
+		return x.TransferSignature
+	}
+	return nil
+}
+
 func (x *Command) GetOperatorCommandId() *OperatorCommandId {
 	if x != nil {
 		return x.OperatorCommandId
@@ -272,8 +311,13 @@ type isCommand_Kind interface {
 	isCommand_Kind()
 }
 
-type Command_Seal struct {
-	Seal *Seal `protobuf:"bytes,1,opt,name=seal,proto3,oneof"`
+type Command_SingleSeal struct {
+	// Only in entries of rules versions 0 to 4.
+	SingleSeal *SingleSeal `protobuf:"bytes,1,opt,name=single_seal,json=singleSeal,proto3,oneof"`
+}
+
+type Command_SealBatch struct {
+	SealBatch *SealBatch `protobuf:"bytes,17,opt,name=seal_batch,json=sealBatch,proto3,oneof"`
 }
 
 type Command_Refutation struct {
@@ -350,7 +394,17 @@ type Command_PolicyDate struct {
 	PolicyDate string `protobuf:"bytes,40,opt,name=policy_date,json=policyDate,proto3,oneof"`
 }
 
-func (*Command_Seal) isCommand_Kind() {}
+type Command_SetArchive struct {
+	SetArchive *Archive `protobuf:"bytes,18,opt,name=set_archive,json=setArchive,proto3,oneof"`
+}
+
+type Command_VerifiedPacks struct {
+	VerifiedPacks *VerifiedPacks `protobuf:"bytes,19,opt,name=verified_packs,json=verifiedPacks,proto3,oneof"`
+}
+
+func (*Command_SingleSeal) isCommand_Kind() {}
+
+func (*Command_SealBatch) isCommand_Kind() {}
 
 func (*Command_Refutation) isCommand_Kind() {}
 
@@ -387,6 +441,10 @@ func (*Command_OversizedBlock) isCommand_Kind() {}
 func (*Command_SignerChange) isCommand_Kind() {}
 
 func (*Command_PolicyDate) isCommand_Kind() {}
+
+func (*Command_SetArchive) isCommand_Kind() {}
+
+func (*Command_VerifiedPacks) isCommand_Kind() {}
 
 // OperatorCommandId is equal in all copies of one command.
 type OperatorCommandId struct {
@@ -442,8 +500,350 @@ func (x *OperatorCommandId) GetNonce() uint64 {
 	return 0
 }
 
-// Seal is a claim whose signature and members the proposer has verified.
+// SealBatch is claims whose signatures and members the proposer has verified. Apply decides each by itself, in this order.
+type SealBatch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Contexts []*SealContext         `protobuf:"bytes,1,rep,name=contexts,proto3" json:"contexts,omitempty"`
+	// It holds the body of each claim that has members. Absent if none has.
+	Pack *PackReference `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	// Each is an encoded Seal, so that apply can decode all of them into one message.
+	Seals         [][]byte `protobuf:"bytes,3,rep,name=seals,proto3" json:"seals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealBatch) Reset() {
+	*x = SealBatch{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealBatch) ProtoMessage() {}
+
+func (x *SealBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealBatch.ProtoReflect.Descriptor instead.
+func (*SealBatch) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealBatch) GetContexts() []*SealContext {
+	if x != nil {
+		return x.Contexts
+	}
+	return nil
+}
+
+func (x *SealBatch) GetPack() *PackReference {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *SealBatch) GetSeals() [][]byte {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+// SealContext is the fields that most seals of a batch share.
+type SealContext struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RegistryId []byte                 `protobuf:"bytes,1,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
+	SourceId   []byte                 `protobuf:"bytes,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	FilterHash []byte                 `protobuf:"bytes,3,opt,name=filter_hash,json=filterHash,proto3" json:"filter_hash,omitempty"`
+	// Empty if the proposer's state has the filter.
+	Filter []byte `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Absent if the proposer verified the claims itself.
+	GatewayVerification *GatewayVerification `protobuf:"bytes,5,opt,name=gateway_verification,json=gatewayVerification,proto3" json:"gateway_verification,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *SealContext) Reset() {
+	*x = SealContext{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealContext) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealContext) ProtoMessage() {}
+
+func (x *SealContext) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealContext.ProtoReflect.Descriptor instead.
+func (*SealContext) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SealContext) GetRegistryId() []byte {
+	if x != nil {
+		return x.RegistryId
+	}
+	return nil
+}
+
+func (x *SealContext) GetSourceId() []byte {
+	if x != nil {
+		return x.SourceId
+	}
+	return nil
+}
+
+func (x *SealContext) GetFilterHash() []byte {
+	if x != nil {
+		return x.FilterHash
+	}
+	return nil
+}
+
+func (x *SealContext) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *SealContext) GetGatewayVerification() *GatewayVerification {
+	if x != nil {
+		return x.GatewayVerification
+	}
+	return nil
+}
+
+// PackReference names a durable pack, and the conditions under which it was stored.
+type PackReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// These three apply unless archive_index is set.
+	KeepUntilIndex     uint64 `protobuf:"varint,3,opt,name=keep_until_index,json=keepUntilIndex,proto3" json:"keep_until_index,omitempty"`
+	Term               uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	ConfigurationIndex uint64 `protobuf:"varint,5,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	// The Archive.url_index of the archive that has stored the pack, which the replicas may then lack.
+	ArchiveIndex  uint64 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackReference) Reset() {
+	*x = PackReference{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackReference) ProtoMessage() {}
+
+func (x *PackReference) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackReference.ProtoReflect.Descriptor instead.
+func (*PackReference) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PackReference) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *PackReference) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *PackReference) GetKeepUntilIndex() uint64 {
+	if x != nil {
+		return x.KeepUntilIndex
+	}
+	return 0
+}
+
+func (x *PackReference) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *PackReference) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *PackReference) GetArchiveIndex() uint64 {
+	if x != nil {
+		return x.ArchiveIndex
+	}
+	return 0
+}
+
+// Seal is one claim of a SealBatch.
 type Seal struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Claim        *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	ContextIndex uint32                 `protobuf:"varint,2,opt,name=context_index,json=contextIndex,proto3" json:"context_index,omitempty"`
+	// It replaces claim.subject.
+	IsSubjectAccount bool   `protobuf:"varint,3,opt,name=is_subject_account,json=isSubjectAccount,proto3" json:"is_subject_account,omitempty"`
+	IsAllWallet      bool   `protobuf:"varint,4,opt,name=is_all_wallet,json=isAllWallet,proto3" json:"is_all_wallet,omitempty"`
+	Positions        []byte `protobuf:"bytes,5,opt,name=positions,proto3" json:"positions,omitempty"`
+	MemberKinds      []byte `protobuf:"bytes,6,opt,name=member_kinds,json=memberKinds,proto3" json:"member_kinds,omitempty"`
+	// Packed events: the last matches of a claim with a subject, or every member of an all-wallet claim.
+	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	// A commit index at which the claim id had no stored result.
+	AbsentAtIndex uint64 `protobuf:"varint,8,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
+	// That of SubmitClaimRequest.
+	FirstUnseenSequence uint64 `protobuf:"varint,9,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Seal) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Seal) GetContextIndex() uint32 {
+	if x != nil {
+		return x.ContextIndex
+	}
+	return 0
+}
+
+func (x *Seal) GetIsSubjectAccount() bool {
+	if x != nil {
+		return x.IsSubjectAccount
+	}
+	return false
+}
+
+func (x *Seal) GetIsAllWallet() bool {
+	if x != nil {
+		return x.IsAllWallet
+	}
+	return false
+}
+
+func (x *Seal) GetPositions() []byte {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Seal) GetMemberKinds() []byte {
+	if x != nil {
+		return x.MemberKinds
+	}
+	return nil
+}
+
+func (x *Seal) GetEvents() [][]byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Seal) GetAbsentAtIndex() uint64 {
+	if x != nil {
+		return x.AbsentAtIndex
+	}
+	return 0
+}
+
+func (x *Seal) GetFirstUnseenSequence() uint64 {
+	if x != nil {
+		return x.FirstUnseenSequence
+	}
+	return 0
+}
+
+// SingleSeal is a Seal with its SealContext, and with its body or the conditions of a PackReference.
+type SingleSeal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Claim      *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	RegistryId []byte                 `protobuf:"bytes,2,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
@@ -470,21 +870,21 @@ type Seal struct {
 	sizeCache           protoimpl.SizeCache
 }
 
-func (x *Seal) Reset() {
-	*x = Seal{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+func (x *SingleSeal) Reset() {
+	*x = SingleSeal{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Seal) String() string {
+func (x *SingleSeal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Seal) ProtoMessage() {}
+func (*SingleSeal) ProtoMessage() {}
 
-func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[2]
+func (x *SingleSeal) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,112 +895,166 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
-func (*Seal) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{2}
+// Deprecated: Use SingleSeal.ProtoReflect.Descriptor instead.
+func (*SingleSeal) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Seal) GetClaim() *Claim {
+func (x *SingleSeal) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
 	}
 	return nil
 }
 
-func (x *Seal) GetRegistryId() []byte {
+func (x *SingleSeal) GetRegistryId() []byte {
 	if x != nil {
 		return x.RegistryId
 	}
 	return nil
 }
 
-func (x *Seal) GetSourceId() []byte {
+func (x *SingleSeal) GetSourceId() []byte {
 	if x != nil {
 		return x.SourceId
 	}
 	return nil
 }
 
-func (x *Seal) GetFilterHash() []byte {
+func (x *SingleSeal) GetFilterHash() []byte {
 	if x != nil {
 		return x.FilterHash
 	}
 	return nil
 }
 
-func (x *Seal) GetFilter() []byte {
+func (x *SingleSeal) GetFilter() []byte {
 	if x != nil {
 		return x.Filter
 	}
 	return nil
 }
 
-func (x *Seal) GetPositions() []byte {
+func (x *SingleSeal) GetPositions() []byte {
 	if x != nil {
 		return x.Positions
 	}
 	return nil
 }
 
-func (x *Seal) GetEvents() [][]byte {
+func (x *SingleSeal) GetEvents() [][]byte {
 	if x != nil {
 		return x.Events
 	}
 	return nil
 }
 
-func (x *Seal) GetInlineBody() []byte {
+func (x *SingleSeal) GetInlineBody() []byte {
 	if x != nil {
 		return x.InlineBody
 	}
 	return nil
 }
 
-func (x *Seal) GetGatewayVerification() *GatewayVerification {
+func (x *SingleSeal) GetGatewayVerification() *GatewayVerification {
 	if x != nil {
 		return x.GatewayVerification
 	}
 	return nil
 }
 
-func (x *Seal) GetKeepUntilIndex() uint64 {
+func (x *SingleSeal) GetKeepUntilIndex() uint64 {
 	if x != nil {
 		return x.KeepUntilIndex
 	}
 	return 0
 }
 
-func (x *Seal) GetTerm() uint64 {
+func (x *SingleSeal) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Seal) GetConfigurationIndex() uint64 {
+func (x *SingleSeal) GetConfigurationIndex() uint64 {
 	if x != nil {
 		return x.ConfigurationIndex
 	}
 	return 0
 }
 
-func (x *Seal) GetAbsentAtIndex() uint64 {
+func (x *SingleSeal) GetAbsentAtIndex() uint64 {
 	if x != nil {
 		return x.AbsentAtIndex
 	}
 	return 0
 }
 
-func (x *Seal) GetIsAllWallet() bool {
+func (x *SingleSeal) GetIsAllWallet() bool {
 	if x != nil {
 		return x.IsAllWallet
 	}
 	return false
 }
 
-func (x *Seal) GetFirstUnseenSequence() uint64 {
+func (x *SingleSeal) GetFirstUnseenSequence() uint64 {
 	if x != nil {
 		return x.FirstUnseenSequence
+	}
+	return 0
+}
+
+// VerifiedPacks says that every pack through a number has been read back from the archive, and matched its name.
+type VerifiedPacks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Archive.url_index of that archive.
+	ArchiveIndex  uint64 `protobuf:"varint,1,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
+	ThroughNumber uint64 `protobuf:"varint,2,opt,name=through_number,json=throughNumber,proto3" json:"through_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedPacks) Reset() {
+	*x = VerifiedPacks{}
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedPacks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedPacks) ProtoMessage() {}
+
+func (x *VerifiedPacks) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedPacks.ProtoReflect.Descriptor instead.
+func (*VerifiedPacks) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VerifiedPacks) GetArchiveIndex() uint64 {
+	if x != nil {
+		return x.ArchiveIndex
+	}
+	return 0
+}
+
+func (x *VerifiedPacks) GetThroughNumber() uint64 {
+	if x != nil {
+		return x.ThroughNumber
 	}
 	return 0
 }
@@ -618,7 +1072,7 @@ type OversizedBlock struct {
 
 func (x *OversizedBlock) Reset() {
 	*x = OversizedBlock{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +1084,7 @@ func (x *OversizedBlock) String() string {
 func (*OversizedBlock) ProtoMessage() {}
 
 func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +1097,7 @@ func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OversizedBlock.ProtoReflect.Descriptor instead.
 func (*OversizedBlock) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OversizedBlock) GetSeriesId() uint64 {
@@ -681,7 +1135,7 @@ type GatewayVerification struct {
 
 func (x *GatewayVerification) Reset() {
 	*x = GatewayVerification{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +1147,7 @@ func (x *GatewayVerification) String() string {
 func (*GatewayVerification) ProtoMessage() {}
 
 func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +1160,7 @@ func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayVerification.ProtoReflect.Descriptor instead.
 func (*GatewayVerification) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayVerification) GetGatewayId() uint64 {
@@ -750,7 +1204,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +1216,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +1229,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Omission) GetClaimId() []byte {
@@ -812,7 +1266,7 @@ type CheckpointExtension struct {
 
 func (x *CheckpointExtension) Reset() {
 	*x = CheckpointExtension{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1278,7 @@ func (x *CheckpointExtension) String() string {
 func (*CheckpointExtension) ProtoMessage() {}
 
 func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1291,7 @@ func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointExtension.ProtoReflect.Descriptor instead.
 func (*CheckpointExtension) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointExtension) GetCheckpoint() *v1.SignedCheckpoint {
@@ -872,7 +1326,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1338,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1351,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Conflict) GetFirst() *v1.SignedCheckpoint {
@@ -925,7 +1379,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1391,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1404,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unfreeze) GetAttestors() *v1.AttestorSet {
@@ -976,7 +1430,7 @@ type PinState struct {
 
 func (x *PinState) Reset() {
 	*x = PinState{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1442,7 @@ func (x *PinState) String() string {
 func (*PinState) ProtoMessage() {}
 
 func (x *PinState) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,16 +1455,19 @@ func (x *PinState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinState.ProtoReflect.Descriptor instead.
 func (*PinState) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{9}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{14}
 }
 
 var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\n" +
-	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xdc\t\n" +
-	"\aCommand\x124\n" +
-	"\x04seal\x18\x01 \x01(\v2\x1e.bcr.internal.registry.v1.SealH\x00R\x04seal\x12D\n" +
+	"'bcr/internal/registry/v1/commands.proto\x12\x18bcr.internal.registry.v1\x1a&bcr/internal/registry/v1/records.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xfc\v\n" +
+	"\aCommand\x12G\n" +
+	"\vsingle_seal\x18\x01 \x01(\v2$.bcr.internal.registry.v1.SingleSealH\x00R\n" +
+	"singleSeal\x12D\n" +
+	"\n" +
+	"seal_batch\x18\x11 \x01(\v2#.bcr.internal.registry.v1.SealBatchH\x00R\tsealBatch\x12D\n" +
 	"\n" +
 	"refutation\x18\x02 \x01(\v2\".bcr.internal.registry.v1.OmissionH\x00R\n" +
 	"refutation\x12@\n" +
@@ -1035,14 +1492,48 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x0foversized_block\x18\x10 \x01(\v2(.bcr.internal.registry.v1.OversizedBlockH\x00R\x0eoversizedBlock\x12M\n" +
 	"\rsigner_change\x18\x14 \x01(\v2&.bcr.internal.registry.v1.SignerChangeH\x00R\fsignerChange\x12!\n" +
 	"\vpolicy_date\x18( \x01(\tH\x00R\n" +
-	"policyDate\x12[\n" +
+	"policyDate\x12D\n" +
+	"\vset_archive\x18\x12 \x01(\v2!.bcr.internal.registry.v1.ArchiveH\x00R\n" +
+	"setArchive\x12P\n" +
+	"\x0everified_packs\x18\x13 \x01(\v2'.bcr.internal.registry.v1.VerifiedPacksH\x00R\rverifiedPacks\x12-\n" +
+	"\x12transfer_signature\x18\x15 \x01(\fR\x11transferSignature\x12[\n" +
 	"\x13operator_command_id\x182 \x01(\v2+.bcr.internal.registry.v1.OperatorCommandIdR\x11operatorCommandIdB\x06\n" +
 	"\x04kind\"J\n" +
 	"\x11OperatorCommandId\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xdc\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa1\x01\n" +
+	"\tSealBatch\x12A\n" +
+	"\bcontexts\x18\x01 \x03(\v2%.bcr.internal.registry.v1.SealContextR\bcontexts\x12;\n" +
+	"\x04pack\x18\x02 \x01(\v2'.bcr.internal.registry.v1.PackReferenceR\x04pack\x12\x14\n" +
+	"\x05seals\x18\x03 \x03(\fR\x05seals\"\xe6\x01\n" +
+	"\vSealContext\x12\x1f\n" +
+	"\vregistry_id\x18\x01 \x01(\fR\n" +
+	"registryId\x12\x1b\n" +
+	"\tsource_id\x18\x02 \x01(\fR\bsourceId\x12\x1f\n" +
+	"\vfilter_hash\x18\x03 \x01(\fR\n" +
+	"filterHash\x12\x16\n" +
+	"\x06filter\x18\x04 \x01(\fR\x06filter\x12`\n" +
+	"\x14gateway_verification\x18\x05 \x01(\v2-.bcr.internal.registry.v1.GatewayVerificationR\x13gatewayVerification\"\xcb\x01\n" +
+	"\rPackReference\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12(\n" +
+	"\x10keep_until_index\x18\x03 \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12/\n" +
+	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12#\n" +
+	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xe9\x02\n" +
 	"\x04Seal\x125\n" +
+	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12#\n" +
+	"\rcontext_index\x18\x02 \x01(\rR\fcontextIndex\x12,\n" +
+	"\x12is_subject_account\x18\x03 \x01(\bR\x10isSubjectAccount\x12\"\n" +
+	"\ris_all_wallet\x18\x04 \x01(\bR\visAllWallet\x12\x1c\n" +
+	"\tpositions\x18\x05 \x01(\fR\tpositions\x12!\n" +
+	"\fmember_kinds\x18\x06 \x01(\fR\vmemberKinds\x12\x16\n" +
+	"\x06events\x18\a \x03(\fR\x06events\x12&\n" +
+	"\x0fabsent_at_index\x18\b \x01(\x04R\rabsentAtIndex\x122\n" +
+	"\x15first_unseen_sequence\x18\t \x01(\x04R\x13firstUnseenSequence\"\xe2\x04\n" +
+	"\n" +
+	"SingleSeal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\fR\n" +
 	"registryId\x12\x1b\n" +
@@ -1061,7 +1552,10 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x13configuration_index\x18\v \x01(\x04R\x12configurationIndex\x12&\n" +
 	"\x0fabsent_at_index\x18\f \x01(\x04R\rabsentAtIndex\x12\"\n" +
 	"\ris_all_wallet\x18\r \x01(\bR\visAllWallet\x122\n" +
-	"\x15first_unseen_sequence\x18\x0e \x01(\x04R\x13firstUnseenSequence\"l\n" +
+	"\x15first_unseen_sequence\x18\x0e \x01(\x04R\x13firstUnseenSequence\"[\n" +
+	"\rVerifiedPacks\x12#\n" +
+	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12%\n" +
+	"\x0ethrough_number\x18\x02 \x01(\x04R\rthroughNumber\"l\n" +
 	"\x0eOversizedBlock\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12%\n" +
@@ -1104,61 +1598,74 @@ func file_bcr_internal_registry_v1_commands_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_commands_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_bcr_internal_registry_v1_commands_proto_goTypes = []any{
 	(*Command)(nil),               // 0: bcr.internal.registry.v1.Command
 	(*OperatorCommandId)(nil),     // 1: bcr.internal.registry.v1.OperatorCommandId
-	(*Seal)(nil),                  // 2: bcr.internal.registry.v1.Seal
-	(*OversizedBlock)(nil),        // 3: bcr.internal.registry.v1.OversizedBlock
-	(*GatewayVerification)(nil),   // 4: bcr.internal.registry.v1.GatewayVerification
-	(*Omission)(nil),              // 5: bcr.internal.registry.v1.Omission
-	(*CheckpointExtension)(nil),   // 6: bcr.internal.registry.v1.CheckpointExtension
-	(*Conflict)(nil),              // 7: bcr.internal.registry.v1.Conflict
-	(*Unfreeze)(nil),              // 8: bcr.internal.registry.v1.Unfreeze
-	(*PinState)(nil),              // 9: bcr.internal.registry.v1.PinState
-	(*v1.Transfer)(nil),           // 10: bcr.v1.Transfer
-	(*v1.Watermark)(nil),          // 11: bcr.v1.Watermark
-	(*v1.Rotation)(nil),           // 12: bcr.v1.Rotation
-	(*v1.SweepQuorum)(nil),        // 13: bcr.v1.SweepQuorum
-	(*v1.Limits)(nil),             // 14: bcr.v1.Limits
-	(*v1.SeriesDefinition)(nil),   // 15: bcr.v1.SeriesDefinition
-	(*v1.DesignatedAccounts)(nil), // 16: bcr.v1.DesignatedAccounts
-	(*SignerChange)(nil),          // 17: bcr.internal.registry.v1.SignerChange
-	(*Claim)(nil),                 // 18: bcr.internal.registry.v1.Claim
-	(*v1.EventProof)(nil),         // 19: bcr.v1.EventProof
-	(*v1.SignedCheckpoint)(nil),   // 20: bcr.v1.SignedCheckpoint
-	(*v1.AttestorSet)(nil),        // 21: bcr.v1.AttestorSet
+	(*SealBatch)(nil),             // 2: bcr.internal.registry.v1.SealBatch
+	(*SealContext)(nil),           // 3: bcr.internal.registry.v1.SealContext
+	(*PackReference)(nil),         // 4: bcr.internal.registry.v1.PackReference
+	(*Seal)(nil),                  // 5: bcr.internal.registry.v1.Seal
+	(*SingleSeal)(nil),            // 6: bcr.internal.registry.v1.SingleSeal
+	(*VerifiedPacks)(nil),         // 7: bcr.internal.registry.v1.VerifiedPacks
+	(*OversizedBlock)(nil),        // 8: bcr.internal.registry.v1.OversizedBlock
+	(*GatewayVerification)(nil),   // 9: bcr.internal.registry.v1.GatewayVerification
+	(*Omission)(nil),              // 10: bcr.internal.registry.v1.Omission
+	(*CheckpointExtension)(nil),   // 11: bcr.internal.registry.v1.CheckpointExtension
+	(*Conflict)(nil),              // 12: bcr.internal.registry.v1.Conflict
+	(*Unfreeze)(nil),              // 13: bcr.internal.registry.v1.Unfreeze
+	(*PinState)(nil),              // 14: bcr.internal.registry.v1.PinState
+	(*v1.Transfer)(nil),           // 15: bcr.v1.Transfer
+	(*v1.Watermark)(nil),          // 16: bcr.v1.Watermark
+	(*v1.Rotation)(nil),           // 17: bcr.v1.Rotation
+	(*v1.SweepQuorum)(nil),        // 18: bcr.v1.SweepQuorum
+	(*v1.Limits)(nil),             // 19: bcr.v1.Limits
+	(*v1.SeriesDefinition)(nil),   // 20: bcr.v1.SeriesDefinition
+	(*v1.DesignatedAccounts)(nil), // 21: bcr.v1.DesignatedAccounts
+	(*SignerChange)(nil),          // 22: bcr.internal.registry.v1.SignerChange
+	(*Archive)(nil),               // 23: bcr.internal.registry.v1.Archive
+	(*Claim)(nil),                 // 24: bcr.internal.registry.v1.Claim
+	(*v1.EventProof)(nil),         // 25: bcr.v1.EventProof
+	(*v1.SignedCheckpoint)(nil),   // 26: bcr.v1.SignedCheckpoint
+	(*v1.AttestorSet)(nil),        // 27: bcr.v1.AttestorSet
 }
 var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
-	2,  // 0: bcr.internal.registry.v1.Command.seal:type_name -> bcr.internal.registry.v1.Seal
-	5,  // 1: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
-	5,  // 2: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
-	10, // 3: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
-	11, // 4: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
-	6,  // 5: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
-	7,  // 6: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
-	12, // 7: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
-	13, // 8: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
-	14, // 9: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
-	8,  // 10: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
-	9,  // 11: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
-	15, // 12: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
-	16, // 13: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	3,  // 14: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
-	17, // 15: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
-	1,  // 16: bcr.internal.registry.v1.Command.operator_command_id:type_name -> bcr.internal.registry.v1.OperatorCommandId
-	18, // 17: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
-	4,  // 18: bcr.internal.registry.v1.Seal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
-	19, // 19: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
-	20, // 20: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	20, // 21: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
-	20, // 22: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
-	21, // 23: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 0: bcr.internal.registry.v1.Command.single_seal:type_name -> bcr.internal.registry.v1.SingleSeal
+	2,  // 1: bcr.internal.registry.v1.Command.seal_batch:type_name -> bcr.internal.registry.v1.SealBatch
+	10, // 2: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
+	10, // 3: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
+	15, // 4: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
+	16, // 5: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
+	11, // 6: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
+	12, // 7: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
+	17, // 8: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
+	18, // 9: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
+	19, // 10: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
+	13, // 11: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
+	14, // 12: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
+	20, // 13: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
+	21, // 14: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	8,  // 15: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
+	22, // 16: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
+	23, // 17: bcr.internal.registry.v1.Command.set_archive:type_name -> bcr.internal.registry.v1.Archive
+	7,  // 18: bcr.internal.registry.v1.Command.verified_packs:type_name -> bcr.internal.registry.v1.VerifiedPacks
+	1,  // 19: bcr.internal.registry.v1.Command.operator_command_id:type_name -> bcr.internal.registry.v1.OperatorCommandId
+	3,  // 20: bcr.internal.registry.v1.SealBatch.contexts:type_name -> bcr.internal.registry.v1.SealContext
+	4,  // 21: bcr.internal.registry.v1.SealBatch.pack:type_name -> bcr.internal.registry.v1.PackReference
+	9,  // 22: bcr.internal.registry.v1.SealContext.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
+	24, // 23: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
+	24, // 24: bcr.internal.registry.v1.SingleSeal.claim:type_name -> bcr.internal.registry.v1.Claim
+	9,  // 25: bcr.internal.registry.v1.SingleSeal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
+	25, // 26: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
+	26, // 27: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	26, // 28: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
+	26, // 29: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
+	27, // 30: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_commands_proto_init() }
@@ -1168,7 +1675,8 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 	}
 	file_bcr_internal_registry_v1_records_proto_init()
 	file_bcr_internal_registry_v1_commands_proto_msgTypes[0].OneofWrappers = []any{
-		(*Command_Seal)(nil),
+		(*Command_SingleSeal)(nil),
+		(*Command_SealBatch)(nil),
 		(*Command_Refutation)(nil),
 		(*Command_Evidence)(nil),
 		(*Command_Transfer)(nil),
@@ -1187,6 +1695,8 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 		(*Command_OversizedBlock)(nil),
 		(*Command_SignerChange)(nil),
 		(*Command_PolicyDate)(nil),
+		(*Command_SetArchive)(nil),
+		(*Command_VerifiedPacks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1194,7 +1704,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_commands_proto_rawDesc), len(file_bcr_internal_registry_v1_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,8 +50,14 @@ type Settings struct {
 	// The commit index of the operator's last command, and its nonce unless it was refused.
 	OperatorIndex uint64 `protobuf:"varint,50,opt,name=operator_index,json=operatorIndex,proto3" json:"operator_index,omitempty"`
 	OperatorNonce uint64 `protobuf:"fixed64,51,opt,name=operator_nonce,json=operatorNonce,proto3" json:"operator_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Absent until the operator has configured one.
+	Archive *Archive `protobuf:"bytes,14,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Every pack through this number has been verified in the archive.
+	ArchivedThroughPack uint64 `protobuf:"varint,15,opt,name=archived_through_pack,json=archivedThroughPack,proto3" json:"archived_through_pack,omitempty"`
+	// The state relies on the archive: a pack was sealed from it, or has been verified in it.
+	HasArchivedPack bool `protobuf:"varint,16,opt,name=has_archived_pack,json=hasArchivedPack,proto3" json:"has_archived_pack,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -196,6 +202,170 @@ func (x *Settings) GetOperatorNonce() uint64 {
 	return 0
 }
 
+func (x *Settings) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *Settings) GetArchivedThroughPack() uint64 {
+	if x != nil {
+		return x.ArchivedThroughPack
+	}
+	return 0
+}
+
+func (x *Settings) GetHasArchivedPack() bool {
+	if x != nil {
+		return x.HasArchivedPack
+	}
+	return false
+}
+
+// Archive is the object store that holds the registry's history.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// A pack is durable once the archive has stored it.
+	AllowsEviction bool `protobuf:"varint,2,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
+	// The commit index at which url was set. Apply sets it.
+	UrlIndex      uint64 `protobuf:"varint,3,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Archive) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Archive) GetAllowsEviction() bool {
+	if x != nil {
+		return x.AllowsEviction
+	}
+	return false
+}
+
+func (x *Archive) GetUrlIndex() uint64 {
+	if x != nil {
+		return x.UrlIndex
+	}
+	return 0
+}
+
+// Pack is a pack that holds the body of a sealed claim. Several may have one name.
+type Pack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// That of its first sealed claim.
+	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// It was sealed from the archive, and the replicas may lack it.
+	IsArchived bool `protobuf:"varint,4,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	// Set only for the external body of a claim of rules versions 0 to 4. Its name is the claim id, and its size is 0.
+	MembersRoot   []byte `protobuf:"bytes,5,opt,name=members_root,json=membersRoot,proto3" json:"members_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pack) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Pack) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Pack) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *Pack) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+func (x *Pack) GetMembersRoot() []byte {
+	if x != nil {
+		return x.MembersRoot
+	}
+	return nil
+}
+
 // Revocation withdraws what the epochs before attestor_epoch attested above last_good_height.
 type Revocation struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -211,7 +381,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[1]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +393,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[1]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +406,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Revocation) GetAttestorEpoch() uint64 {
@@ -302,13 +472,20 @@ type Claim struct {
 	EndLogIndex  uint32 `protobuf:"varint,23,opt,name=end_log_index,json=endLogIndex,proto3" json:"end_log_index,omitempty"`
 	// The timestamp of block through_height - 1. It is set only if end_log_index is, and from_height is below through_height.
 	PrecedingTimestamp uint64 `protobuf:"varint,24,opt,name=preceding_timestamp,json=precedingTimestamp,proto3" json:"preceding_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The account's signature of the claim, from rules version 5 on.
+	Signature []byte `protobuf:"bytes,25,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Apply sets it, unless the claim has no members or an inline body.
+	PackNumber uint64 `protobuf:"varint,26,opt,name=pack_number,json=packNumber,proto3" json:"pack_number,omitempty"`
+	// The body's entry in that pack.
+	BodyOffset    uint32 `protobuf:"varint,27,opt,name=body_offset,json=bodyOffset,proto3" json:"body_offset,omitempty"`
+	BodySize      uint32 `protobuf:"varint,28,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[2]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +497,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[2]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +510,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetId() []byte {
@@ -504,6 +681,34 @@ func (x *Claim) GetPrecedingTimestamp() uint64 {
 	return 0
 }
 
+func (x *Claim) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Claim) GetPackNumber() uint64 {
+	if x != nil {
+		return x.PackNumber
+	}
+	return 0
+}
+
+func (x *Claim) GetBodyOffset() uint32 {
+	if x != nil {
+		return x.BodyOffset
+	}
+	return 0
+}
+
+func (x *Claim) GetBodySize() uint32 {
+	if x != nil {
+		return x.BodySize
+	}
+	return 0
+}
+
 // Series is the definition and the coverage of a series. Its size does not depend on its claim count.
 type Series struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -530,7 +735,7 @@ type Series struct {
 
 func (x *Series) Reset() {
 	*x = Series{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +747,7 @@ func (x *Series) String() string {
 func (*Series) ProtoMessage() {}
 
 func (x *Series) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[3]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +760,7 @@ func (x *Series) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Series.ProtoReflect.Descriptor instead.
 func (*Series) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Series) GetId() uint64 {
@@ -653,7 +858,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +870,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[4]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +883,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Run) GetFromHeight() uint64 {
@@ -746,7 +951,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +963,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[5]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +976,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settlement) GetStatus() v1.ClaimStatus {
@@ -841,7 +1046,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1058,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1071,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetCommitIndex() uint64 {
@@ -915,7 +1120,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1132,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1145,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Balance) GetAvailable() uint64 {
@@ -969,7 +1174,7 @@ type ProvenEvents struct {
 
 func (x *ProvenEvents) Reset() {
 	*x = ProvenEvents{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1186,7 @@ func (x *ProvenEvents) String() string {
 func (*ProvenEvents) ProtoMessage() {}
 
 func (x *ProvenEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1199,7 @@ func (x *ProvenEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEvents.ProtoReflect.Descriptor instead.
 func (*ProvenEvents) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProvenEvents) GetClaimId() []byte {
@@ -1027,7 +1232,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1244,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1257,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedRecord) GetClockMs() uint64 {
@@ -1112,7 +1317,7 @@ type SignerChange struct {
 
 func (x *SignerChange) Reset() {
 	*x = SignerChange{}
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[10]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1329,7 @@ func (x *SignerChange) String() string {
 func (*SignerChange) ProtoMessage() {}
 
 func (x *SignerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[10]
+	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1342,7 @@ func (x *SignerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignerChange.ProtoReflect.Descriptor instead.
 func (*SignerChange) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignerChange) GetGenesisSet() []byte {
@@ -1172,7 +1377,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xcc\x05\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xe9\x06\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -1195,13 +1400,27 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\vpolicy_date\x18( \x01(\tR\n" +
 	"policyDate\x12%\n" +
 	"\x0eoperator_index\x182 \x01(\x04R\roperatorIndex\x12%\n" +
-	"\x0eoperator_nonce\x183 \x01(\x06R\roperatorNonce\"\xbb\x01\n" +
+	"\x0eoperator_nonce\x183 \x01(\x06R\roperatorNonce\x12;\n" +
+	"\aarchive\x18\x0e \x01(\v2!.bcr.internal.registry.v1.ArchiveR\aarchive\x122\n" +
+	"\x15archived_through_pack\x18\x0f \x01(\x04R\x13archivedThroughPack\x12*\n" +
+	"\x11has_archived_pack\x18\x10 \x01(\bR\x0fhasArchivedPack\"a\n" +
+	"\aArchive\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
+	"\x0fallows_eviction\x18\x02 \x01(\bR\x0eallowsEviction\x12\x1b\n" +
+	"\turl_index\x18\x03 \x01(\x04R\burlIndex\"\x99\x01\n" +
+	"\x04Pack\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12%\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x1f\n" +
+	"\vis_archived\x18\x04 \x01(\bR\n" +
+	"isArchived\x12!\n" +
+	"\fmembers_root\x18\x05 \x01(\fR\vmembersRoot\"\xbb\x01\n" +
 	"\n" +
 	"Revocation\x12%\n" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
 	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\x121\n" +
-	"\tattestors\x18\x04 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xb8\x06\n" +
+	"\tattestors\x18\x04 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xb5\a\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
@@ -1229,7 +1448,13 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x0ehas_fixed_span\x18\x15 \x01(\bR\fhasFixedSpan\x12$\n" +
 	"\x0efrom_log_index\x18\x16 \x01(\rR\ffromLogIndex\x12\"\n" +
 	"\rend_log_index\x18\x17 \x01(\rR\vendLogIndex\x12/\n" +
-	"\x13preceding_timestamp\x18\x18 \x01(\x04R\x12precedingTimestamp\"\xa0\x03\n" +
+	"\x13preceding_timestamp\x18\x18 \x01(\x04R\x12precedingTimestamp\x12\x1c\n" +
+	"\tsignature\x18\x19 \x01(\fR\tsignature\x12\x1f\n" +
+	"\vpack_number\x18\x1a \x01(\x04R\n" +
+	"packNumber\x12\x1f\n" +
+	"\vbody_offset\x18\x1b \x01(\rR\n" +
+	"bodyOffset\x12\x1b\n" +
+	"\tbody_size\x18\x1c \x01(\rR\bbodySize\"\xa0\x03\n" +
 	"\x06Series\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1307,55 +1532,58 @@ func file_bcr_internal_registry_v1_records_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_records_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_bcr_internal_registry_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
 	(*Settings)(nil),              // 0: bcr.internal.registry.v1.Settings
-	(*Revocation)(nil),            // 1: bcr.internal.registry.v1.Revocation
-	(*Claim)(nil),                 // 2: bcr.internal.registry.v1.Claim
-	(*Series)(nil),                // 3: bcr.internal.registry.v1.Series
-	(*Run)(nil),                   // 4: bcr.internal.registry.v1.Run
-	(*Settlement)(nil),            // 5: bcr.internal.registry.v1.Settlement
-	(*Outcome)(nil),               // 6: bcr.internal.registry.v1.Outcome
-	(*Balance)(nil),               // 7: bcr.internal.registry.v1.Balance
-	(*ProvenEvents)(nil),          // 8: bcr.internal.registry.v1.ProvenEvents
-	(*FeedRecord)(nil),            // 9: bcr.internal.registry.v1.FeedRecord
-	(*SignerChange)(nil),          // 10: bcr.internal.registry.v1.SignerChange
-	nil,                           // 11: bcr.internal.registry.v1.SignerChange.SignersEntry
-	(*v1.SourceDescriptor)(nil),   // 12: bcr.v1.SourceDescriptor
-	(*v1.Checkpoint)(nil),         // 13: bcr.v1.Checkpoint
-	(*v1.Limits)(nil),             // 14: bcr.v1.Limits
-	(*v1.SweepQuorum)(nil),        // 15: bcr.v1.SweepQuorum
-	(*v1.DesignatedAccounts)(nil), // 16: bcr.v1.DesignatedAccounts
-	(*v1.AttestorSet)(nil),        // 17: bcr.v1.AttestorSet
-	(v1.ClaimStatus)(0),           // 18: bcr.v1.ClaimStatus
-	(*v1.EventProof)(nil),         // 19: bcr.v1.EventProof
-	(v1.Reason)(0),                // 20: bcr.v1.Reason
-	(*v1.Balance)(nil),            // 21: bcr.v1.Balance
-	(*v1.AppliedTransfer)(nil),    // 22: bcr.v1.AppliedTransfer
-	(*v1.Evidence)(nil),           // 23: bcr.v1.Evidence
+	(*Archive)(nil),               // 1: bcr.internal.registry.v1.Archive
+	(*Pack)(nil),                  // 2: bcr.internal.registry.v1.Pack
+	(*Revocation)(nil),            // 3: bcr.internal.registry.v1.Revocation
+	(*Claim)(nil),                 // 4: bcr.internal.registry.v1.Claim
+	(*Series)(nil),                // 5: bcr.internal.registry.v1.Series
+	(*Run)(nil),                   // 6: bcr.internal.registry.v1.Run
+	(*Settlement)(nil),            // 7: bcr.internal.registry.v1.Settlement
+	(*Outcome)(nil),               // 8: bcr.internal.registry.v1.Outcome
+	(*Balance)(nil),               // 9: bcr.internal.registry.v1.Balance
+	(*ProvenEvents)(nil),          // 10: bcr.internal.registry.v1.ProvenEvents
+	(*FeedRecord)(nil),            // 11: bcr.internal.registry.v1.FeedRecord
+	(*SignerChange)(nil),          // 12: bcr.internal.registry.v1.SignerChange
+	nil,                           // 13: bcr.internal.registry.v1.SignerChange.SignersEntry
+	(*v1.SourceDescriptor)(nil),   // 14: bcr.v1.SourceDescriptor
+	(*v1.Checkpoint)(nil),         // 15: bcr.v1.Checkpoint
+	(*v1.Limits)(nil),             // 16: bcr.v1.Limits
+	(*v1.SweepQuorum)(nil),        // 17: bcr.v1.SweepQuorum
+	(*v1.DesignatedAccounts)(nil), // 18: bcr.v1.DesignatedAccounts
+	(*v1.AttestorSet)(nil),        // 19: bcr.v1.AttestorSet
+	(v1.ClaimStatus)(0),           // 20: bcr.v1.ClaimStatus
+	(*v1.EventProof)(nil),         // 21: bcr.v1.EventProof
+	(v1.Reason)(0),                // 22: bcr.v1.Reason
+	(*v1.Balance)(nil),            // 23: bcr.v1.Balance
+	(*v1.AppliedTransfer)(nil),    // 24: bcr.v1.AppliedTransfer
+	(*v1.Evidence)(nil),           // 25: bcr.v1.Evidence
 }
 var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
-	12, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
-	13, // 1: bcr.internal.registry.v1.Settings.checkpoint:type_name -> bcr.v1.Checkpoint
-	1,  // 2: bcr.internal.registry.v1.Settings.revocations:type_name -> bcr.internal.registry.v1.Revocation
-	14, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
-	15, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
-	16, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	17, // 6: bcr.internal.registry.v1.Revocation.attestors:type_name -> bcr.v1.AttestorSet
-	4,  // 7: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
-	4,  // 8: bcr.internal.registry.v1.Series.last_retired_run:type_name -> bcr.internal.registry.v1.Run
-	18, // 9: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
-	19, // 10: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
-	20, // 11: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
-	21, // 12: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
-	22, // 13: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
-	23, // 14: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
-	11, // 15: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
+	15, // 1: bcr.internal.registry.v1.Settings.checkpoint:type_name -> bcr.v1.Checkpoint
+	3,  // 2: bcr.internal.registry.v1.Settings.revocations:type_name -> bcr.internal.registry.v1.Revocation
+	16, // 3: bcr.internal.registry.v1.Settings.limits:type_name -> bcr.v1.Limits
+	17, // 4: bcr.internal.registry.v1.Settings.sweep:type_name -> bcr.v1.SweepQuorum
+	18, // 5: bcr.internal.registry.v1.Settings.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	1,  // 6: bcr.internal.registry.v1.Settings.archive:type_name -> bcr.internal.registry.v1.Archive
+	19, // 7: bcr.internal.registry.v1.Revocation.attestors:type_name -> bcr.v1.AttestorSet
+	6,  // 8: bcr.internal.registry.v1.Series.runs:type_name -> bcr.internal.registry.v1.Run
+	6,  // 9: bcr.internal.registry.v1.Series.last_retired_run:type_name -> bcr.internal.registry.v1.Run
+	20, // 10: bcr.internal.registry.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
+	21, // 11: bcr.internal.registry.v1.Settlement.omission:type_name -> bcr.v1.EventProof
+	22, // 12: bcr.internal.registry.v1.Outcome.reason:type_name -> bcr.v1.Reason
+	23, // 13: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
+	24, // 14: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
+	25, // 15: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
+	13, // 16: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_records_proto_init() }
@@ -1363,14 +1591,14 @@ func file_bcr_internal_registry_v1_records_proto_init() {
 	if File_bcr_internal_registry_v1_records_proto != nil {
 		return
 	}
-	file_bcr_internal_registry_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
+	file_bcr_internal_registry_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_records_proto_rawDesc), len(file_bcr_internal_registry_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,7 +74,7 @@ func (w *workload) createAuthorization() claim.Authorization {
 }
 
 func (w *workload) createTransfer() []byte {
-	return registry.EncodeTransfer(&claim.Transfer{Authorization: w.createAuthorization(), Recipient: common.Address{0xaa}, Amount: 1})
+	return registry.EncodeTransfer(&claim.Transfer{Authorization: w.createAuthorization(), Recipient: common.Address{0xaa}, Amount: 1}, claim.Signature{})
 }
 
 func (w *workload) createSeal() []byte {

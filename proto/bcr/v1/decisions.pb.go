@@ -104,7 +104,9 @@ type SealedClaim struct {
 	// The first such omission from a claim that is not refuted. Absent if v0.2.0 or earlier stored it, until it is resubmitted.
 	LateEvidence *EventProof `protobuf:"bytes,16,opt,name=late_evidence,json=lateEvidence,proto3" json:"late_evidence,omitempty"`
 	// Set for an all-wallet claim.
-	SeriesId      uint64 `protobuf:"varint,15,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	SeriesId uint64 `protobuf:"varint,15,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
+	// The account's signature of claim. Empty if v0.5.0 or earlier sealed it.
+	Signature     string `protobuf:"bytes,17,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *SealedClaim) GetSeriesId() uint64 {
 		return x.SeriesId
 	}
 	return 0
+}
+
+func (x *SealedClaim) GetSignature() string {
+	if x != nil {
+		return x.Signature
+	}
+	return ""
 }
 
 // Settlement records how a bond left escrow. The three amounts sum to the bond.
@@ -485,11 +494,14 @@ func (x *Balance) GetAmount() uint64 {
 
 // AppliedTransfer is a transfer that moved funds.
 type AppliedTransfer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    string                 `protobuf:"bytes,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Sender        string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	Recipient     string                 `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Amount        uint64                 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId string                 `protobuf:"bytes,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Sender     string                 `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Recipient  string                 `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Amount     uint64                 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The request, and its sender's signature. Both are absent if v0.5.0 or earlier applied it.
+	Transfer      *Transfer `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Signature     string    `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +562,20 @@ func (x *AppliedTransfer) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *AppliedTransfer) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+func (x *AppliedTransfer) GetSignature() string {
+	if x != nil {
+		return x.Signature
+	}
+	return ""
 }
 
 // Cursor is a position in the decision feed.
@@ -765,7 +791,7 @@ var File_bcr_v1_decisions_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"\n" +
-	"\x16bcr/v1/decisions.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xa2\x05\n" +
+	"\x16bcr/v1/decisions.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xc0\x05\n" +
 	"\vSealedClaim\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -788,7 +814,8 @@ const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"settlement\x12*\n" +
 	"\x11has_late_evidence\x18\x0e \x01(\bR\x0fhasLateEvidence\x127\n" +
 	"\rlate_evidence\x18\x10 \x01(\v2\x12.bcr.v1.EventProofR\flateEvidence\x12\x1b\n" +
-	"\tseries_id\x18\x0f \x01(\x04R\bseriesId\"\xe1\x02\n" +
+	"\tseries_id\x18\x0f \x01(\x04R\bseriesId\x12\x1c\n" +
+	"\tsignature\x18\x11 \x01(\tR\tsignature\"\xe1\x02\n" +
 	"\n" +
 	"Settlement\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12+\n" +
@@ -809,13 +836,15 @@ const file_bcr_v1_decisions_proto_rawDesc = "" +
 	"\x05event\x18\x03 \x01(\v2\r.bcr.v1.EventR\x05event\";\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x80\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xcc\x01\n" +
 	"\x0fAppliedTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\tR\n" +
 	"transferId\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1c\n" +
 	"\trecipient\x18\x03 \x01(\tR\trecipient\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x04R\x06amount\"l\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12,\n" +
+	"\btransfer\x18\x05 \x01(\v2\x10.bcr.v1.TransferR\btransfer\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\tR\tsignature\"l\n" +
 	"\x06Cursor\x12%\n" +
 	"\x0eregistry_epoch\x18\x01 \x01(\x04R\rregistryEpoch\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x18\n" +
@@ -865,6 +894,7 @@ var file_bcr_v1_decisions_proto_goTypes = []any{
 	(*Checkpoint)(nil),      // 9: bcr.v1.Checkpoint
 	(*EventProof)(nil),      // 10: bcr.v1.EventProof
 	(*Event)(nil),           // 11: bcr.v1.Event
+	(*Transfer)(nil),        // 12: bcr.v1.Transfer
 }
 var file_bcr_v1_decisions_proto_depIdxs = []int32{
 	8,  // 0: bcr.v1.SealedClaim.claim:type_name -> bcr.v1.Claim
@@ -875,17 +905,18 @@ var file_bcr_v1_decisions_proto_depIdxs = []int32{
 	0,  // 5: bcr.v1.Settlement.status:type_name -> bcr.v1.ClaimStatus
 	10, // 6: bcr.v1.Settlement.omission:type_name -> bcr.v1.EventProof
 	11, // 7: bcr.v1.Evidence.event:type_name -> bcr.v1.Event
-	6,  // 8: bcr.v1.Decision.cursor:type_name -> bcr.v1.Cursor
-	4,  // 9: bcr.v1.Decision.genesis_balance:type_name -> bcr.v1.Balance
-	5,  // 10: bcr.v1.Decision.transfer:type_name -> bcr.v1.AppliedTransfer
-	1,  // 11: bcr.v1.Decision.seal:type_name -> bcr.v1.SealedClaim
-	2,  // 12: bcr.v1.Decision.settlement:type_name -> bcr.v1.Settlement
-	3,  // 13: bcr.v1.Decision.evidence:type_name -> bcr.v1.Evidence
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 8: bcr.v1.AppliedTransfer.transfer:type_name -> bcr.v1.Transfer
+	6,  // 9: bcr.v1.Decision.cursor:type_name -> bcr.v1.Cursor
+	4,  // 10: bcr.v1.Decision.genesis_balance:type_name -> bcr.v1.Balance
+	5,  // 11: bcr.v1.Decision.transfer:type_name -> bcr.v1.AppliedTransfer
+	1,  // 12: bcr.v1.Decision.seal:type_name -> bcr.v1.SealedClaim
+	2,  // 13: bcr.v1.Decision.settlement:type_name -> bcr.v1.Settlement
+	3,  // 14: bcr.v1.Decision.evidence:type_name -> bcr.v1.Evidence
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_decisions_proto_init() }

@@ -1,0 +1,68 @@
+package registry
+
+import (
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// Archive is the object store that holds the registry's history. It is zero unless the operator has configured one.
+type Archive struct {
+	URL string
+	// AllowsEviction reports that a pack is durable once the archive has stored it.
+	AllowsEviction bool
+	// URLIndex is the commit index at which URL was set.
+	URLIndex CommitIndex
+	// Every pack through VerifiedPackNumber has been read back from the archive.
+	VerifiedPackNumber PackNumber
+}
+
+// GetArchive returns the registry's archive.
+func (v *View) GetArchive() Archive {
+	stored := v.settings.archive
+	return Archive{stored.GetUrl(), stored.GetAllowsEviction(), CommitIndex(stored.GetUrlIndex()), v.settings.archivedThroughPack}
+}
+
+// EncodeSetArchive returns the command that configures the archive, or removes it if url is empty.
+func EncodeSetArchive(url string, allowsEviction bool) []byte {
+	archive := &registrypb.Archive{Url: url, AllowsEviction: allowsEviction}
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SetArchive{SetArchive: archive}})
+}
+
+// EncodeVerifiedPacks returns the command that records that every pack through number has been read back from the archive with urlIndex.
+func EncodeVerifiedPacks(urlIndex CommitIndex, number PackNumber) []byte {
+	verified := &registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number)}
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_VerifiedPacks{VerifiedPacks: verified}})
+}
+
+func (t *transaction) applySetArchive(archive *registrypb.Archive) error {
+	current := t.settings.archive
+	switch {
+	case archive.GetUrl() == "" && archive.GetAllowsEviction():
+		return apierror.New(apierror.InvalidArgument, "eviction needs the URL of an archive")
+	case archive.GetUrl() == current.GetUrl():
+		archive.UrlIndex = current.GetUrlIndex()
+	case t.settings.hasArchivedPack:
+		return apierror.New(apierror.FailedPrecondition, "archive %s may hold the only copy of a pack, so its URL cannot change", current.GetUrl())
+	default:
+		archive.UrlIndex = uint64(t.counters.CommitIndex)
+	}
+	if archive.GetUrl() == "" {
+		archive = nil
+	}
+	t.editSettings().archive = archive
+	return nil
+}
+
+func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) error {
+	number := PackNumber(verified.GetThroughNumber())
+	switch {
+	case t.settings.archive == nil || verified.GetArchiveIndex() != t.settings.archive.GetUrlIndex():
+		return apierror.New(apierror.FailedPrecondition, "the archive of commit index %d is not the current one", verified.GetArchiveIndex())
+	case number > t.packCount:
+		return apierror.New(apierror.FailedPrecondition, "pack %d does not exist; the pack count is %d", number, t.packCount)
+	case number > t.settings.archivedThroughPack:
+		edited := t.editSettings()
+		edited.archivedThroughPack, edited.hasArchivedPack = number, true
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package registry
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// PackNumber numbers the packs that hold a sealed claim's body in seal order, from 1 and without gaps.
+type PackNumber uint64
+
+// Pack is a pack that holds a sealed claim's body. Several may have one name.
+type Pack struct {
+	Number PackNumber
+	Name   common.Hash
+	Size   uint32
+	// FirstSequence is that of its first sealed claim.
+	FirstSequence Sequence
+	// IsArchived reports that the pack was sealed from the archive, so the replicas may lack it.
+	IsArchived bool
+	// MembersRoot is set only for the external body of a claim of rules versions 0 to 4. Name is then the claim id, and Size is 0.
+	MembersRoot common.Hash
+}
+
+// PackReference names a durable pack in a command.
+type PackReference struct {
+	Name common.Hash
+	Size uint32
+	// A seal from a pack on the replicas is stale unless its entry has an index of at most KeepUntilIndex, and the Term and
+	// ConfigurationIndex under which the writes began.
+	KeepUntilIndex, ConfigurationIndex CommitIndex
+	Term                               uint64
+	// ArchiveIndex is 0, or the Archive.URLIndex of the archive that has stored the pack. A seal is then stale unless that
+	// is still the archive, and allows eviction.
+	ArchiveIndex CommitIndex
+}
+
+func (p *PackReference) toProto() *registrypb.PackReference {
+	if p == nil {
+		return nil
+	}
+	return &registrypb.PackReference{
+		Name: p.Name[:], Size: p.Size, ArchiveIndex: uint64(p.ArchiveIndex),
+		KeepUntilIndex: uint64(p.KeepUntilIndex), Term: p.Term, ConfigurationIndex: uint64(p.ConfigurationIndex),
+	}
+}
+
+// pendingPack is the pack of the current entry.
+type pendingPack struct {
+	reference *registrypb.PackReference
+	// membersRoot is as in Pack.
+	membersRoot []byte
+	// number is 0 until a claim of the pack is sealed.
+	number PackNumber
+}
+
+// checkPackIsDurable returns StaleSeal if pack may have been collected, or may not be on a majority of the current voters.
+func (s *settings) checkPackIsDurable(pack *registrypb.PackReference, entry *statemachine.Entry) error {
+	if archiveIndex := pack.GetArchiveIndex(); archiveIndex != 0 {
+		if archiveIndex != s.archive.GetUrlIndex() || !s.archive.GetAllowsEviction() {
+			return apierror.New(apierror.StaleSeal, "pack was written to the archive of commit index %d, which has been replaced or allows no eviction", archiveIndex)
+		}
+		return nil
+	}
+	if entry.Index > CommitIndex(pack.GetKeepUntilIndex()) || entry.Term != pack.GetTerm() || entry.ConfigurationIndex != CommitIndex(pack.GetConfigurationIndex()) {
+		return apierror.New(apierror.StaleSeal,
+			"body was written in term %d under configuration %d and kept until index %d, but the seal has term %d, configuration %d and index %d",
+			pack.GetTerm(), pack.GetConfigurationIndex(), pack.GetKeepUntilIndex(), entry.Term, entry.ConfigurationIndex, entry.Index)
+	}
+	return nil
+}
+
+// registerPack returns the number of pack, which holds the body of the claim with sequence.
+func (t *transaction) registerPack(pack *pendingPack, sequence Sequence) PackNumber {
+	if pack.number != 0 {
+		return pack.number
+	}
+	stored := &registrypb.Pack{
+		Name: pack.reference.GetName(), Size: pack.reference.GetSize(), FirstSequence: uint64(sequence),
+		IsArchived: pack.reference.GetArchiveIndex() != 0, MembersRoot: pack.membersRoot,
+	}
+	if stored.GetIsArchived() && !t.settings.hasArchivedPack {
+		t.editSettings().hasArchivedPack = true
+	}
+	t.packCount++
+	pack.number = t.packCount
+	t.putMessage(packTable.makeKey(uint64(pack.number)), stored)
+	return pack.number
+}
+
+// GetPackCount returns the number of the newest pack.
+func (v *View) GetPackCount() PackNumber { return v.packCount }
+
+// ListPacks returns up to maxCount packs that follow the one with afterNumber.
+func (v *View) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ error) {
+	for number := afterNumber + 1; number <= v.packCount && len(packs) < maxCount; number++ {
+		var stored registrypb.Pack
+		if err := v.requireMessage(packTable.makeKey(uint64(number)), &stored); err != nil {
+			return nil, err
+		}
+		packs = append(packs, Pack{
+			Number: number, Name: common.BytesToHash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),
+			IsArchived: stored.GetIsArchived(), MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
+		})
+	}
+	return packs, nil
+}

@@ -1,0 +1,152 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// MaxBatchSealCount bounds the seals of one command, and thus the time for which it can delay a refutation.
+const MaxBatchSealCount = 1024
+
+// Seal is a verified claim that is ready to be proposed.
+type Seal struct {
+	// ID is Claim.ID().
+	ID        common.Hash
+	Claim     *claim.Claim
+	Signature claim.Signature
+	Members   claim.VerifiedMembers
+	// MemberKinds is stored as it is, for View.GetMemberKinds.
+	MemberKinds []byte
+	// Checkpoint is the committed checkpoint under which the members were verified.
+	Checkpoint ledger.Checkpoint
+	// ThroughTimestamp is the timestamp of the block at Claim.ThroughHeight.
+	ThroughTimestamp uint64
+	// PrecedingTimestamp is that of the block before it, and is needed only if Claim.NeedsPrecedingTimestamp.
+	PrecedingTimestamp uint64
+	// Gateway is set by the replica that received the seal from a gateway.
+	Gateway Gateway
+	// FilterKnown is the result of View.HasFilter.
+	FilterKnown bool
+	// AbsentAtIndex is the commit index of a view in which ID has no stored result. A recent one saves every
+	// replica a lookup on disk; 0 is always valid.
+	AbsentAtIndex CommitIndex
+	// FirstUnseenSequence is that of the request. It is 0 for an unconditional seal.
+	FirstUnseenSequence Sequence
+	// BodyOffset and BodySize locate the body of a claim with members in the pack of its batch.
+	BodyOffset, BodySize uint32
+
+	// Only EncodeSeal reads the remaining fields.
+
+	// InlineBody is stored as it is. It is empty if the claim has no members or its body is external.
+	InlineBody []byte
+	// These are as in PackReference, for an external body.
+	KeepUntilIndex, ConfigurationIndex CommitIndex
+	Term                               uint64
+}
+
+// listEvents returns the members that the match index gets.
+func (s *Seal) listEvents() []ledger.Event {
+	if !s.Claim.IsAllWallet() {
+		return s.Members.LastMatches
+	}
+	events, _ := s.Members.Members.Decode() // Verification has decoded them.
+	return events
+}
+
+func (s *Seal) packEvents() (packed [][]byte) {
+	for _, event := range s.listEvents() {
+		packed = append(packed, event.AppendPacked(nil))
+	}
+	return packed
+}
+
+// buildRecord returns the fields of the record of seal that every rules version takes from the command.
+func buildRecord(seal *Seal) *registrypb.Claim {
+	statement := seal.Claim
+	record := &registrypb.Claim{
+		Id:               seal.ID[:],
+		Account:          statement.Account[:],
+		RegistryEpoch:    statement.RegistryEpoch,
+		Salt:             statement.Salt[:],
+		ExpiryClockMs:    statement.ExpiryClockMs,
+		FromHeight:       statement.FromHeight,
+		ThroughHeight:    statement.ThroughHeight,
+		Bond:             statement.Bond,
+		WindowMs:         statement.WindowMs,
+		AttestorEpoch:    seal.Checkpoint.AttestorEpoch,
+		CheckpointHeight: seal.Checkpoint.Height,
+		ThroughTimestamp: seal.ThroughTimestamp,
+		MemberCount:      statement.MemberCount,
+	}
+	record.FromLogIndex, record.EndLogIndex, record.PrecedingTimestamp = statement.FromLogIndex, statement.EndLogIndex, seal.PrecedingTimestamp
+	if statement.MemberCount > 0 {
+		record.MembersRoot = statement.MembersRoot[:]
+	}
+	if statement.Subject != nil {
+		record.Subject = statement.Subject[:]
+	}
+	return record
+}
+
+func buildContext(seal *Seal) *registrypb.SealContext {
+	statement := seal.Claim
+	context := &registrypb.SealContext{
+		RegistryId: statement.RegistryID[:], SourceId: statement.SourceID[:], FilterHash: statement.Filter.Hash().Bytes(),
+		GatewayVerification: buildVerification(seal),
+	}
+	if !seal.FilterKnown {
+		context.Filter = statement.Filter.Encode()
+	}
+	return context
+}
+
+// hasSameContext reports whether buildContext returns equal messages for s and other.
+func (s *Seal) hasSameContext(other *Seal) bool {
+	return s.Claim.RegistryID == other.Claim.RegistryID && s.Claim.SourceID == other.Claim.SourceID &&
+		s.Claim.Filter.Hash() == other.Claim.Filter.Hash() && s.FilterKnown == other.FilterKnown &&
+		s.Gateway == other.Gateway && (s.Gateway.ID == 0 || s.Checkpoint == other.Checkpoint)
+}
+
+// EncodeSealBatch returns the command that seals from 1 to MaxBatchSealCount claims, and moves their bonds to escrow. pack holds
+// the body of each claim with members, and is nil if none has any. The command's Result has one element of Seals for each claim.
+func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
+	batch := &registrypb.SealBatch{Pack: pack.toProto(), Seals: make([][]byte, len(seals))}
+	var firstOfContext []*Seal
+	for i, seal := range seals {
+		contextIndex := slices.IndexFunc(firstOfContext, seal.hasSameContext)
+		if contextIndex < 0 {
+			contextIndex, firstOfContext, batch.Contexts = len(firstOfContext), append(firstOfContext, seal), append(batch.Contexts, buildContext(seal))
+		}
+		message := &registrypb.Seal{
+			Claim: buildRecord(seal), ContextIndex: uint32(contextIndex), IsAllWallet: seal.Claim.IsAllWallet(),
+			Positions: seal.Members.Positions, MemberKinds: seal.MemberKinds, Events: seal.packEvents(),
+			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence),
+		}
+		message.Claim.Signature, message.Claim.BodyOffset, message.Claim.BodySize = seal.Signature[:], seal.BodyOffset, seal.BodySize
+		if subject := seal.Claim.Subject; subject != nil && *subject == seal.Claim.Account {
+			message.IsSubjectAccount, message.Claim.Subject = true, nil
+		}
+		batch.Seals[i] = appendGenerated(nil, message)
+	}
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
+}
+
+// EncodeSeal returns the command by which rules versions 0 to 4 seal one claim.
+func EncodeSeal(seal *Seal) []byte {
+	context := buildContext(seal)
+	message := &registrypb.SingleSeal{
+		Claim: buildRecord(seal), IsAllWallet: seal.Claim.IsAllWallet(),
+		RegistryId: context.GetRegistryId(), SourceId: context.GetSourceId(), FilterHash: context.GetFilterHash(), Filter: context.GetFilter(),
+		GatewayVerification: context.GetGatewayVerification(),
+		Positions:           seal.Members.Positions, Events: seal.packEvents(), InlineBody: seal.InlineBody,
+		AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence),
+		KeepUntilIndex: uint64(seal.KeepUntilIndex), Term: seal.Term, ConfigurationIndex: uint64(seal.ConfigurationIndex),
+	}
+	message.Claim.HasExternalBody = seal.Claim.MemberCount > 0 && len(seal.InlineBody) == 0
+	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SingleSeal{SingleSeal: message}})
+}
