@@ -11,6 +11,8 @@ const (
 	refusedBytesPerSecond, refusedBytesBurst = 1 << 20, 64 << 20
 	bytesPerRefusal                          = refusedBytesPerSecond / 100
 	resentBytesBurst                         = 8 << 20
+	// maxSmallBodyBytes is the size up to which a body costs about as much as its seal.
+	maxSmallBodyBytes = 4 << 10
 )
 
 var (
@@ -21,7 +23,7 @@ var (
 // writeQuotas limits what each host stores with claims that pass the replica's checks and then lock no bond. See
 // journal/write-quotas.md.
 type writeQuotas struct {
-	// refusals counts the claims whose refusal is stored.
+	// refusals counts the claims whose refusal is stored, or follows the write of their body.
 	refusals *admission.Quota
 	// bodies counts the large bodies of claims that fail in any way. The failure can be the registry's own, so this quota
 	// stops no small claim. seriesBodies is the same for all-wallet claims, so that no other claim can stop a keeper.
@@ -45,7 +47,7 @@ func newWriteQuotas() writeQuotas {
 // findBodyQuota returns nil if the body of candidate is small.
 func (q writeQuotas) findBodyQuota(candidate *Candidate) *admission.Quota {
 	switch {
-	case len(candidate.Members.Body) <= DefaultInlineBodyBytes:
+	case len(candidate.Members.Body) <= maxSmallBodyBytes:
 		return nil
 	case candidate.Claim.IsAllWallet():
 		return q.seriesBodies
@@ -93,7 +95,8 @@ func (q writeQuotas) chargeOutcome(ctx context.Context, candidate *Candidate, ou
 		return
 	}
 	isStored := apierror.From(outcome.Err).Stored
-	if isStored {
+	// A small body stays for ever in a pack with a sealed claim, so it is charged unless the registry is to blame.
+	if isStored || candidate.Claim.MemberCount > 0 && !candidate.Claim.IsAllWallet() && !apierror.IsRetryable(outcome.Err) {
 		q.refusals.ChargeTokens(ctx, bytesPerRefusal+len(candidate.Members.Body))
 	}
 	if quota := q.findBodyQuota(candidate); quota != nil {

@@ -96,7 +96,7 @@ func (v *Verifier) verifySignature(work *verification) error {
 	if err := cmp.Or(statementErr, signatureErr); err != nil {
 		return err
 	}
-	work.candidate.ID, work.candidate.Claim = statement.ID(), &statement
+	work.candidate.ID, work.candidate.Claim, work.candidate.Signature = statement.ID(), &statement, signature
 	work.candidate.RequiredAttestorEpoch = work.Request.GetAttestorEpoch()
 	work.candidate.FirstUnseenSequence = registry.Sequence(work.Request.GetFirstUnseenSequence())
 	work.candidate.Finish = func(outcome Outcome) { v.finishSubmission(work, outcome) }
@@ -166,13 +166,14 @@ func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield f
 		if err := v.quotas.checkBody(work.Context, candidate); err != nil {
 			return err
 		}
-		candidate.Checkpoint, candidate.IsVerified = view.Checkpoint, true
+		candidate.Checkpoint, candidate.MembersSize, candidate.IsVerified = view.Checkpoint, len(candidate.Members.Members), true
 		v.verifiedMembers.Add(float64(candidate.Claim.MemberCount))
 		return nil
 	})
 }
 
 func (v *Verifier) finishSubmission(work *verification, outcome Outcome) {
+	outcome = work.candidate.ConcludeOutcome(outcome)
 	v.quotas.chargeOutcome(work.Context, &work.candidate, outcome)
 	if outcome.Err != nil || outcome.Sequence == 0 {
 		work.Respond(nil, cmp.Or(outcome.Err, work.membersErr, error(errNoOutcome)))

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/node/sealing/sealingpb"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -40,11 +41,24 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 			batch.Filters = append(batch.Filters, message.GetClaim().GetScope().GetFilter())
 		}
 		message.Claim.Scope.Filter = nil
+		if pack := candidate.Pack; pack != nil && batch.Pack == nil {
+			batch.Pack = &sealingpb.PackReference{
+				Name: pack.Name[:], Size: pack.Size, Term: pack.Term, KeepUntilIndex: uint64(pack.KeepUntilIndex),
+				ConfigurationIndex: uint64(pack.ConfigurationIndex), ArchiveIndex: uint64(pack.ArchiveIndex),
+			}
+		}
 		if members := &candidate.Members; candidate.IsVerified {
 			message.Members = &sealingpb.VerifiedMembers{
 				CheckpointIndex: internValue(&checkpoints, candidate.Checkpoint), ThroughTimestamp: candidate.ThroughTimestamp,
-				PrecedingTimestamp: candidate.PrecedingTimestamp, Body: members.Body, Positions: members.Positions,
+				PrecedingTimestamp: candidate.PrecedingTimestamp, MembersSize: uint32(candidate.MembersSize),
 			}
+			if candidate.Claim.IsAllWallet() {
+				message.Members.Body = members.Body
+			}
+		}
+		if members := &candidate.Members; candidate.IsProposable() { // No check needs the rest.
+			message.Signature, message.Members.Positions, message.Members.MemberKinds = candidate.Signature[:], members.Positions, candidate.MemberKinds
+			message.Members.BodyOffset, message.Members.BodySize = candidate.BodyOffset, candidate.BodySize
 			for i := range members.LastMatches {
 				message.Members.LastMatches = members.LastMatches[i].AppendPacked(message.Members.LastMatches)
 			}
@@ -78,12 +92,22 @@ func DecodeCandidates(gatewayID uint64, encoded []byte) (candidates []*Candidate
 			return nil, err
 		}
 	}
+	var pack *registry.PackReference
+	if message := batch.GetPack(); message != nil {
+		pack = &registry.PackReference{
+			Name: common.BytesToHash(message.GetName()), Size: message.GetSize(), Term: message.GetTerm(), KeepUntilIndex: registry.CommitIndex(message.GetKeepUntilIndex()),
+			ConfigurationIndex: registry.CommitIndex(message.GetConfigurationIndex()), ArchiveIndex: registry.CommitIndex(message.GetArchiveIndex()),
+		}
+	}
 	candidates = make([]*Candidate, len(batch.GetCandidates()))
 	for i, message := range batch.GetCandidates() {
 		if candidates[i], err = decodeCandidate(message, batch.GetFilters(), checkpoints); err != nil {
 			return nil, fmt.Errorf("candidate %d: %w", i, err)
 		}
 		candidates[i].Gateway = registry.Gateway{ID: gatewayID, RegistryEpoch: batch.GetRegistryEpoch()}
+		if candidates[i].NeedsPack() {
+			candidates[i].Pack = pack
+		}
 	}
 	return candidates, nil
 }
@@ -104,7 +128,9 @@ func decodeCandidate(message *sealingpb.Candidate, filters []*bcrv1.Filter, chec
 		return candidate, err
 	}
 	candidate.Checkpoint, candidate.ThroughTimestamp = checkpoints[members.GetCheckpointIndex()], members.GetThroughTimestamp()
-	candidate.PrecedingTimestamp = members.GetPrecedingTimestamp()
+	candidate.PrecedingTimestamp, candidate.MembersSize = members.GetPrecedingTimestamp(), int(members.GetMembersSize())
+	candidate.BodyOffset, candidate.BodySize, candidate.MemberKinds = members.GetBodyOffset(), members.GetBodySize(), members.GetMemberKinds()
+	copy(candidate.Signature[:], message.GetSignature())
 	candidate.Members = claim.VerifiedMembers{Body: members.GetBody(), Positions: members.GetPositions()}
 	var matchesErr, bodyErr error
 	if len(members.GetLastMatches()) > 0 {
@@ -122,6 +148,13 @@ func EncodeOutcomes(outcomes []Outcome) ([]byte, error) {
 	for i, outcome := range outcomes {
 		batch.Outcomes[i] = &sealingpb.Outcome{
 			CommitIndex: uint64(outcome.CommitIndex), Sequence: uint64(outcome.Sequence), WasProposed: outcome.WasProposed, Error: EncodeError(outcome.Err),
+			NeedsPack: outcome.Placement != nil,
+		}
+		if placement := outcome.Placement; placement != nil && batch.Placement == nil {
+			batch.Placement = &sealingpb.Placement{
+				Term: placement.Term, ConfigurationIndex: uint64(placement.ConfigurationIndex), KeepUntilIndex: uint64(placement.KeepUntilIndex),
+				VoterIds: placement.VoterIDs, LeaderId: placement.LeaderID, ArchiveUrl: placement.ArchiveURL, ArchiveIndex: uint64(placement.ArchiveIndex),
+			}
 		}
 	}
 	return proto.Marshal(batch)
@@ -145,10 +178,18 @@ func DecodeOutcomes(encoded []byte, expectedCount int) ([]Outcome, error) {
 	if len(batch.GetOutcomes()) != expectedCount {
 		return nil, fmt.Errorf("the batch has %d outcomes, expected %d", len(batch.GetOutcomes()), expectedCount)
 	}
-	outcomes := make([]Outcome, expectedCount)
+	outcomes, encodedPlacement := make([]Outcome, expectedCount), batch.GetPlacement()
+	placement := &packcore.Placement{
+		Term: encodedPlacement.GetTerm(), ConfigurationIndex: registry.CommitIndex(encodedPlacement.GetConfigurationIndex()),
+		KeepUntilIndex: registry.CommitIndex(encodedPlacement.GetKeepUntilIndex()), VoterIDs: encodedPlacement.GetVoterIds(), LeaderID: encodedPlacement.GetLeaderId(),
+		ArchiveURL: encodedPlacement.GetArchiveUrl(), ArchiveIndex: registry.CommitIndex(encodedPlacement.GetArchiveIndex()),
+	}
 	for i, message := range batch.GetOutcomes() {
 		outcomes[i] = Outcome{
 			CommitIndex: registry.CommitIndex(message.GetCommitIndex()), Sequence: registry.Sequence(message.GetSequence()), WasProposed: message.GetWasProposed(),
+		}
+		if message.GetNeedsPack() {
+			outcomes[i].Placement = placement
 		}
 		if report := message.GetError(); report != nil {
 			outcomes[i].Err = apierror.FromProto(report.GetError(), report.GetDetail())

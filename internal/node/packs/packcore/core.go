@@ -21,10 +21,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
-	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 const (
@@ -35,22 +33,6 @@ const (
 
 	failureLogInterval = 10 * time.Second
 )
-
-// Progress describes a replica's applied state.
-type Progress struct {
-	// LogID differs between states whose tables of packs may diverge.
-	LogID        uint64
-	AppliedIndex statemachine.CommitIndex
-	PackCount    registry.PackNumber
-}
-
-// State is the replica's applied state. It must be safe for concurrent use.
-type State interface {
-	// GetProgress must not block.
-	GetProgress() (Progress, error)
-	// ListPacks returns up to maxCount consecutive packs. It runs in a job.
-	ListPacks(after registry.PackNumber, maxCount int) ([]registry.Pack, error)
-}
 
 // Call is a request for a peer's HandleGet.
 type Call struct {

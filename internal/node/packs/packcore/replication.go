@@ -31,17 +31,22 @@ type Placement struct {
 	ConfigurationIndex, KeepUntilIndex statemachine.CommitIndex
 	VoterIDs                           []uint64
 	LeaderID                           uint64
-	// ArchiveURL is set if the operator allows packs that only the archive holds.
-	ArchiveURL string
+	// ArchiveURL is set if the operator allows packs that only the archive holds. ArchiveIndex is then its registry.Archive.URLIndex.
+	ArchiveURL   string
+	ArchiveIndex statemachine.CommitIndex
 }
 
 // NewPlacement returns the placement that follows from a replica's status. It has the term of the last applied entry, because
 // the fence of a recovering replica need not exceed that of a candidate.
-func NewPlacement(status core.Status) Placement {
-	return Placement{
+func NewPlacement(status core.Status, archive registry.Archive) Placement {
+	placement := Placement{
 		Term: status.AppliedTerm, ConfigurationIndex: statemachine.CommitIndex(status.Membership.Index), KeepUntilIndex: status.AppliedIndex + retentionEntryCount,
 		VoterIDs: status.Membership.GetVoters(), LeaderID: status.LeaderID,
 	}
+	if archive.AllowsEviction {
+		placement.ArchiveURL, placement.ArchiveIndex = archive.URL, archive.URLIndex
+	}
+	return placement
 }
 
 // CheckQuorum returns a retryable refusal unless a majority of the voters is responsive.

@@ -1,0 +1,189 @@
+// Package archive stores a registry's immutable objects in an S3-compatible bucket or in a directory.
+//
+// A URL names the archive, and holds no credential: the AWS SDK takes those from its usual sources. Each registry has a prefix of
+// its own, with a marker that Initialize writes. A host uses no archive without that marker, so an object cannot end up in a directory or
+// bucket that merely has the same name there.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/fileblob"
+	_ "gocloud.dev/blob/s3blob" // It registers the scheme s3.
+	"gocloud.dev/gcerrors"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+)
+
+const markerKey = "registry"
+
+// ErrNotFound means that the archive answered, and has no such object.
+var ErrNotFound = errors.New("the archive has no such object")
+
+// GetPackKey returns the key of a pack. Its first level keeps the directories of a file system small.
+func GetPackKey(name common.Hash) string { return fmt.Sprintf("packs/%x/%x", name[:1], name[:]) }
+
+// parseURL never repeats text, which may hold a password.
+func parseURL(text string) (*url.URL, error) {
+	location, err := url.Parse(text)
+	switch {
+	case err != nil:
+	case location.User != nil || strings.Contains(location.Query().Get("endpoint"), "@"):
+		return nil, apierror.New(apierror.InvalidArgument, "the archive URL must hold no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY on each host instead")
+	case location.Scheme == "s3" && location.Host != "", location.Scheme == "file" && location.Host == "" && location.RawQuery == "" && path.IsAbs(location.Path):
+		return location, nil
+	}
+	return nil, apierror.New(apierror.InvalidArgument, "the archive URL must be s3://BUCKET[/PREFIX][?OPTIONS] or file:///ABSOLUTE/DIRECTORY")
+}
+
+// Bucket is one registry's part of an archive. It is safe for concurrent use. Each call returns once its context has ended, even if
+// a file system hangs. Neither driver holds anything that must be closed.
+type Bucket struct {
+	urlText string
+	objects *blob.Bucket
+	// directory is empty for S3.
+	directory string
+}
+
+// Open checks urlText, but not that the archive is reachable or initialized.
+func Open(ctx context.Context, urlText string, registryID common.Hash) (*Bucket, error) {
+	location, err := parseURL(urlText)
+	if err != nil {
+		return nil, err
+	}
+	return runUntilDone(ctx, func() (_ *Bucket, err error) {
+		bucket, prefix := &Bucket{urlText: urlText}, fmt.Sprintf("%x", registryID[:])
+		if location.Scheme == "file" {
+			bucket.directory = filepath.Join(location.Path, prefix)
+			bucket.objects, err = fileblob.OpenBucket(location.Path, &fileblob.Options{NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+		} else {
+			prefix, location.Path = strings.TrimPrefix(path.Join(location.Path, prefix), "/"), ""
+			bucket.objects, err = blob.OpenBucket(context.WithoutCancel(ctx), location.String())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("open the archive: %w", err)
+		}
+		bucket.objects = blob.PrefixedBucket(bucket.objects, prefix+"/")
+		return bucket, nil
+	})
+}
+
+// Initialize writes the marker. Call it only once every replica is known to reach these objects.
+func (b *Bucket) Initialize(ctx context.Context) error {
+	return b.Put(ctx, markerKey, []byte("This prefix holds the archive of a bcr registry. Its objects may be the only copies.\n"))
+}
+
+// Put returns nil once the object is durable. An existing one is replaced atomically, so a key must determine its content.
+func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
+	_, err := runUntilDone(ctx, func() (any, error) {
+		var file *os.File
+		writeCtx, abort := context.WithCancel(ctx)
+		defer abort()
+		writer, err := b.objects.NewWriter(writeCtx, key, &blob.WriterOptions{ContentType: "application/octet-stream", BeforeWrite: func(as func(any) bool) error {
+			as(&file)
+			return nil
+		}})
+		if err != nil {
+			return nil, err
+		}
+		// The library renames a file without syncing it or its directory.
+		if _, err = writer.Write(content); err == nil && file != nil {
+			err = file.Sync()
+		}
+		if err != nil {
+			abort()
+		}
+		if err := cmp.Or(err, writer.Close()); err != nil || file == nil {
+			return nil, err
+		}
+		for directory := path.Dir(key); err == nil; directory = path.Dir(directory) {
+			if err = filesystem.SyncDirectory(os.Open, filepath.Join(b.directory, directory)); directory == "." {
+				return nil, cmp.Or(err, filesystem.SyncDirectory(os.Open, filepath.Dir(b.directory)))
+			}
+		}
+		return nil, err
+	})
+	return describeFailure("write", key, err)
+}
+
+// Get returns size bytes of an object from offset on, or fewer at its end. The caller verifies them.
+func (b *Bucket) Get(ctx context.Context, key string, offset, size int64) ([]byte, error) {
+	content, err := runUntilDone(ctx, func() ([]byte, error) {
+		reader, err := b.objects.NewRangeReader(ctx, key, offset, size, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		return io.ReadAll(io.LimitReader(reader, size))
+	})
+	return content, describeFailure("read", key, err)
+}
+
+func describeFailure(operation, key string, cause error) error {
+	if gcerrors.Code(cause) == gcerrors.NotFound && operation == "read" {
+		cause = ErrNotFound
+	}
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s in the archive: %w", operation, key, cause)
+}
+
+func runUntilDone[T any](ctx context.Context, operation func() (T, error)) (value T, _ error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	go func() {
+		value, err := operation()
+		results <- result{value, err}
+	}()
+	select {
+	case finished := <-results:
+		return finished.value, finished.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// Client keeps the bucket of a registry's current archive open. It is safe for concurrent use.
+type Client struct {
+	RegistryID common.Hash
+
+	current atomic.Pointer[Bucket]
+}
+
+// GetBucket fails unless the archive at urlText has the registry's marker. It reads that of a directory at each call, because an
+// unmounted file system leaves an empty one.
+func (c *Client) GetBucket(ctx context.Context, urlText string) (*Bucket, error) {
+	bucket := c.current.Load()
+	isCached := bucket != nil && bucket.urlText == urlText
+	if isCached && bucket.directory == "" {
+		return bucket, nil
+	}
+	if !isCached {
+		var err error
+		if bucket, err = Open(ctx, urlText, c.RegistryID); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := bucket.Get(ctx, markerKey, 0, 1); err != nil {
+		return nil, fmt.Errorf("this host does not reach the archive that bcr cluster set-archive initialized: %w", err)
+	}
+	c.current.Store(bucket)
+	return bucket, nil
+}

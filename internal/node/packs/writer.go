@@ -1,0 +1,164 @@
+package packs
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
+)
+
+const (
+	putTimeout = 5 * time.Second
+	// archiveTimeout leaves time for the replicas within the 3 s after which a client gives up an attempt.
+	archiveTimeout = time.Second
+)
+
+// WriterConfig configures a Writer. Logger and Metrics are optional.
+type WriterConfig struct {
+	Transport *transport.Transport
+	// Local is nil on a gateway.
+	Local   *Service
+	Archive *archive.Client
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Writer makes new packs durable. It is safe for concurrent use.
+type Writer struct {
+	config    WriterConfig
+	startTime time.Time
+	// packCounts and packBytes are by route.
+	packCounts, packBytes *prometheus.CounterVec
+	archiveFailures       prometheus.Counter
+
+	mutex  sync.Mutex
+	router packcore.Router
+}
+
+// NewWriter returns a Writer.
+func NewWriter(config WriterConfig) *Writer {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	factory, labels := promauto.With(config.Metrics), []string{"route"}
+	return &Writer{
+		config: config, startTime: time.Now(),
+		packCounts: factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_total", Help: "Packs that this process made durable."}, labels),
+		packBytes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_bytes_total", Help: "Size of those packs."}, labels),
+		archiveFailures: factory.NewCounter(prometheus.CounterOpts{
+			Name: "bcr_archive_write_failures_total", Help: "Packs that went to the replicas because the archive failed or was slow.",
+		}),
+	}
+}
+
+// CheckQuorum returns a retryable refusal unless a majority of the voters is responsive. It writes nothing.
+func (w *Writer) CheckQuorum(placement packcore.Placement) error {
+	return placement.CheckQuorum(w.isResponsive)
+}
+
+func (w *Writer) isResponsive(replicaID uint64) bool {
+	return w.isLocal(replicaID) || w.config.Transport.IsResponsive(replicaID, lanes.Body)
+}
+
+func (w *Writer) isLocal(replicaID uint64) bool {
+	return w.config.Local != nil && replicaID == w.config.Transport.ID()
+}
+
+// PrefersLargePacks reports whether packs currently go to the archive, where each costs a request and an object.
+func (w *Writer) PrefersLargePacks() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.router.UsesArchive(time.Since(w.startTime))
+}
+
+// StorePack returns once the pack of entries is durable, and sets their offsets. An error is a retryable refusal.
+func (w *Writer) StorePack(ctx context.Context, placement packcore.Placement, priority packstore.Priority, entries []packcore.Entry) (*registry.PackReference, error) {
+	replication := packcore.NewReplication(placement, entries)
+	reference, route := replication.GetReference(), "replicas"
+	if priority != packstore.PrioritySeries && w.storeInArchive(ctx, placement, replication) {
+		reference.ArchiveIndex, route = placement.ArchiveIndex, "archive"
+	} else if err := w.storeOnReplicas(ctx, placement, priority, replication); err != nil {
+		return nil, err
+	}
+	w.packCounts.WithLabelValues(route).Inc()
+	w.packBytes.WithLabelValues(route).Add(float64(reference.Size))
+	return reference, nil
+}
+
+func (w *Writer) storeInArchive(ctx context.Context, placement packcore.Placement, replication *packcore.Replication) (isStored bool) {
+	w.mutex.Lock()
+	usesArchive := w.router.SelectArchive(time.Since(w.startTime), placement, len(replication.GetPack()))
+	w.mutex.Unlock()
+	if !usesArchive {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	bucket, err := w.config.Archive.GetBucket(ctx, placement.ArchiveURL)
+	if err == nil {
+		err = bucket.Put(ctx, archive.GetPackKey(replication.GetReference().Name), replication.GetPack())
+	}
+	if err != nil {
+		w.archiveFailures.Inc()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.router.RecordResult(time.Since(w.startTime), err) {
+		w.config.Logger.Warn("the archive fails; packs go to the replicas", "error", err)
+	}
+	return err == nil
+}
+
+// storeOnReplicas ends once no majority is responsive. Raft does not notice that in a partial partition.
+func (w *Writer) storeOnReplicas(ctx context.Context, placement packcore.Placement, priority packstore.Priority, replication *packcore.Replication) error {
+	puts := replication.ListPuts(priority, w.isResponsive)
+	results := make(chan error, len(puts))
+	for _, put := range puts {
+		go func() { results <- w.sendPut(put, replication.GetRequest()) }()
+	}
+	checks := time.NewTicker(packcore.TimerInterval)
+	defer checks.Stop()
+	for {
+		select {
+		case result := <-results:
+			if isDone, refusal := replication.RecordResult(result); isDone {
+				return refusal
+			}
+		case <-checks.C:
+			if err := w.CheckQuorum(placement); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			cause := context.Cause(ctx)
+			return apierror.New(cmp.Or(apierror.ReasonOf(cause), apierror.Unavailable), "the pack is not durable on a majority of the voters: %v", cause)
+		}
+	}
+}
+
+// sendPut outlives the write of its pack, which saves a slower voter a fetch.
+func (w *Writer) sendPut(put packcore.Put, request []byte) (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), putTimeout)
+	defer cancel()
+	switch {
+	case w.isLocal(put.ReplicaID):
+		err = w.config.Local.putPack(ctx, put.Priority, request)
+	case put.Priority == packstore.PrioritySeries: // It must not queue behind the other packs.
+		_, err = w.config.Transport.Call(ctx, put.ReplicaID, lanes.Forward, putMethods[put.Priority], request)
+	default:
+		_, err = w.config.Transport.Call(ctx, put.ReplicaID, lanes.Body, putMethods[put.Priority], request)
+	}
+	if err != nil && ctx.Err() != nil {
+		return apierror.New(apierror.Overloaded, "replica %d did not store the pack within %v", put.ReplicaID, putTimeout)
+	}
+	return err
+}
