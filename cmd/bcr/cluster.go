@@ -58,7 +58,7 @@ func newClusterCommand() *cobra.Command {
 	flags.bindFlags(command)
 	command.AddCommand(newClusterStatusCommand(flags), newAddReplicaCommand(flags), newRemoveReplicaCommand(flags),
 		newHandoverCommand(flags), newVouchCommand(flags), newSetWatchersCommand(flags), newSetLimitsCommand(flags),
-		newSetAccountsCommand(flags), newRevokeGatewayCommand(flags), newUnfreezeCommand(flags))
+		newSetAccountsCommand(flags), newRevokeGatewayCommand(flags), newSetArchiveCommand(flags), newUnfreezeCommand(flags))
 	return command
 }
 

@@ -11,24 +11,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wuyan-lending/bcr/internal/consensus/replica"
-	"github.com/wuyan-lending/bcr/internal/node/sealing"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// Defaults of the Config fields with the same names.
-const (
-	DefaultUploadMemoryBytes = 256 << 20
-	DefaultInlineBodyBytes   = sealing.DefaultInlineBodyBytes
-)
+// DefaultUploadMemoryBytes is the default of Config.UploadMemoryBytes.
+const DefaultUploadMemoryBytes = 256 << 20
 
-const (
-	minUploadMemoryBytes = 1 << 20
-	// maxInlineBodyBytes reserves space in a command for the rest of the seal record.
-	maxInlineBodyBytes = replica.MaxCommandBytes / 4
-)
+const minUploadMemoryBytes = 1 << 20
 
 // Config configures Run. Only DataDirectory is required; a zero field selects its default.
 type Config struct {
@@ -41,7 +32,6 @@ type Config struct {
 	// SourceURLs serve header chunks. Without any, the replica copies them from its peers.
 	SourceURLs        []string
 	UploadMemoryBytes int
-	InlineBodyBytes   int
 	ElectionTimeout   time.Duration
 
 	// Sources are used in addition to SourceURLs.
@@ -65,7 +55,6 @@ func (tcpNetwork) Listen(address string) (net.Listener, error) { return net.List
 // applyDefaults fills in the zero fields of c and validates it.
 func (c *Config) applyDefaults() error {
 	c.UploadMemoryBytes = cmp.Or(c.UploadMemoryBytes, DefaultUploadMemoryBytes)
-	c.InlineBodyBytes = cmp.Or(c.InlineBodyBytes, DefaultInlineBodyBytes)
 	if c.Network == nil {
 		c.Network = tcpNetwork{new(net.Dialer)}
 	} else {
@@ -78,8 +67,6 @@ func (c *Config) applyDefaults() error {
 		return errors.New("--data-dir is required")
 	case c.UploadMemoryBytes < minUploadMemoryBytes:
 		return fmt.Errorf("--upload-memory-bytes is %d, but must be at least %d", c.UploadMemoryBytes, minUploadMemoryBytes)
-	case c.InlineBodyBytes < 0 || c.InlineBodyBytes > maxInlineBodyBytes:
-		return fmt.Errorf("--inline-body-bytes is %d, but must be from 1 to %d", c.InlineBodyBytes, maxInlineBodyBytes)
 	default:
 		return nil
 	}

@@ -25,7 +25,6 @@ func TestMain(m *testing.M) {
 	pflag.StringVar(&config.DataDirectory, "data-dir", "", "")
 	pflag.StringSliceVar(&config.SourceURLs, "source", nil, "")
 	pflag.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", 0, "")
-	pflag.IntVar(&config.InlineBodyBytes, "inline-body-bytes", 0, "")
 	pflag.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "")
 	usesMemoryDisk := pflag.Bool("memory-disk", false, "")
 	pflag.Parse()

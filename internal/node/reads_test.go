@@ -13,7 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/node"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -30,7 +30,7 @@ func TestGetBodyReturnsTheCompressedMembers(t *testing.T) {
 		if subject.eventCount == 0 {
 			require.Empty(t, response.GetBody())
 		} else {
-			require.NoError(t, bodystore.Verify(response.GetBody(), draft.MembersRoot))
+			require.NoError(t, packcodec.VerifyBody(response.GetBody(), draft.MembersRoot))
 		}
 	}
 }

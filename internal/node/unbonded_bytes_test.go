@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -73,13 +74,12 @@ func TestLargestSealFitsInACommand(t *testing.T) {
 	event := ledger.Event{Topics: make([]common.Hash, 4)}
 	event.SetData(make([]byte, 2*ledger.DataPrefixSize))
 	require.Len(t, event.AppendPacked(nil), ledger.MaxPackedEventSize)
-	const maxPositionBytes, maxInlineBodyBytes = 20, 2 << 20
-	command := registry.EncodeSeal(&registry.Seal{
-		Claim:      &claim.Claim{Scope: claim.Scope{Subject: new(common.Address), Filter: filter}, MemberCount: claim.MaxMembers},
-		Members:    claim.VerifiedMembers{LastMatches: slices.Repeat([]ledger.Event{event}, claim.MaxMembers), Positions: make([]byte, maxPositionBytes*claim.MaxMembers)},
-		InlineBody: make([]byte, maxInlineBodyBytes),
-	})
-	require.LessOrEqual(t, len(command), replica.MaxCommandBytes)
+	const maxPositionBytes = 20
+	command := registry.EncodeSealBatch(new(registry.PackReference), []*registry.Seal{{
+		Claim:   &claim.Claim{Scope: claim.Scope{Subject: new(common.Address), Filter: filter}, MemberCount: claim.MaxMembers},
+		Members: claim.VerifiedMembers{LastMatches: slices.Repeat([]ledger.Event{event}, claim.MaxMembers), Positions: make([]byte, maxPositionBytes*claim.MaxMembers)},
+	}})
+	require.LessOrEqual(t, len(command), replica.MaxCommandBytes-2*packcodec.TargetBytes, "the rest of its batch must fit too")
 }
 
 func TestReplicaWithSpaceRefusesWritesThatWouldFillTheReserveOfAQuorum(t *testing.T) {

@@ -22,6 +22,5 @@ func BindNode(flags *pflag.FlagSet, config *node.Config) {
 	BindListener(flags, &config.Listener, "")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
 	flags.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", node.DefaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")
-	flags.IntVar(&config.InlineBodyBytes, "inline-body-bytes", node.DefaultInlineBodyBytes, "largest compressed body that travels in the Raft log")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "silence from the leader that starts an election")
 }

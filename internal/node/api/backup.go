@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/backup"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/packs"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -22,6 +22,7 @@ const (
 	backupProgressInterval = time.Second
 	// maxFetchStepDuration exceeds the timeouts of one fetch from a minority of hung peers. A longer step means a hung local disk.
 	maxFetchStepDuration = 20 * time.Minute
+	indexingRetryDelay   = 50 * time.Millisecond
 )
 
 // StreamBackup implements AdminService. It holds one view throughout, which delays no write but keeps the
@@ -31,18 +32,15 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	report, err := readConsistent(ctx, s, nil, func(view *registry.View) (*bcrv1.BackupReport, error) {
 		sender.lastSequence = view.LastSequence()
-		getBody := func(ctx context.Context, reference bodysync.Reference) (body []byte, err error) {
-			if sender.sentSequence, err = view.FindClaim(reference.ClaimID); err != nil {
-				return nil, err
+		getPack := func(ctx context.Context, pack registry.Pack) ([]byte, error) {
+			sender.sentSequence = pack.FirstSequence
+			if content, err := s.config.Packs.ReadLocalPack(pack); err == nil {
+				return content, nil
 			}
-			body, localErr := s.config.Bodies.GetLocalBody(reference.ClaimID)
-			if localErr == nil {
-				return body, nil
-			}
-			fetchBody := func(ctx context.Context) ([]byte, error) { return s.config.Bodies.RepairBody(ctx, reference, localErr) }
-			return waitForFetch(ctx, fetchBody, func() error { return sender.sendChunk(nil) })
+			fetchPack := func(ctx context.Context) ([]byte, error) { return s.config.Packs.FetchPack(ctx, pack) }
+			return waitForFetch(ctx, fetchPack, func() error { return sender.sendChunk(nil) })
 		}
-		return backup.BuildReport(view), backup.Write(ctx, progressWriter{writer, sender}, s.config.Genesis, view, getBody)
+		return backup.BuildReport(view), backup.Write(ctx, progressWriter{writer, sender}, s.config.Genesis, view, getPack)
 	})
 	if err == nil {
 		err = writer.Flush()
@@ -53,26 +51,29 @@ func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest,
 	return stream.Send(&bcrv1.StreamBackupResponse{Report: report})
 }
 
-// waitForFetch repeats fetchBody until the replicas' search has ended. One step can wait for several peers, so it calls
+// waitForFetch repeats fetchPack while a replica is indexing its segments. One step can wait for several peers, so it calls
 // reportProgress meanwhile.
-func waitForFetch(ctx context.Context, fetchBody func(context.Context) ([]byte, error), reportProgress func() error) ([]byte, error) {
+func waitForFetch(ctx context.Context, fetchPack func(context.Context) ([]byte, error), reportProgress func() error) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
-		body []byte
+		pack []byte
 		err  error
 	}
 	steps := make(chan result, 1)
 	runStep := func() {
-		body, err := fetchBody(ctx)
-		steps <- result{body, err}
+		pack, err := fetchPack(ctx)
+		if packs.IsIndexing(err) {
+			_ = wait.Sleep(ctx, indexingRetryDelay) // The caller checks ctx.
+		}
+		steps <- result{pack, err}
 	}
 	go runStep()
 	for ticks, timeout := time.Tick(backupProgressInterval), time.NewTimer(maxFetchStepDuration); ; {
 		select {
 		case step := <-steps:
-			if !bodystore.IsSearchIncomplete(step.err) || ctx.Err() != nil {
-				return step.body, step.err
+			if !packs.IsIndexing(step.err) || ctx.Err() != nil {
+				return step.pack, step.err
 			}
 			timeout.Reset(maxFetchStepDuration)
 			go runStep()
@@ -81,7 +82,7 @@ func waitForFetch(ctx context.Context, fetchBody func(context.Context) ([]byte, 
 				return nil, err
 			}
 		case <-timeout.C:
-			return nil, apierror.New(apierror.Unavailable, "the fetch of a body did not advance for %v", maxFetchStepDuration)
+			return nil, apierror.New(apierror.Unavailable, "the fetch of a pack did not advance for %v", maxFetchStepDuration)
 		}
 	}
 }

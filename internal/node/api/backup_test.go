@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 )
 
 func TestBackupReportsProgressDuringLongStepsOfASearch(t *testing.T) {
@@ -18,7 +18,7 @@ func TestBackupReportsProgressDuringLongStepsOfASearch(t *testing.T) {
 		body, err := waitForFetch(t.Context(), func(context.Context) ([]byte, error) {
 			time.Sleep(maxFetchStepDuration - time.Minute)
 			if stepCount++; stepCount < 3 {
-				return nil, bodystore.ErrSearchIncomplete
+				return nil, packstore.ErrIndexing
 			}
 			return []byte{1}, nil
 		}, func() error {

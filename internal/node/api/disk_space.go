@@ -11,12 +11,18 @@ import (
 )
 
 const (
-	// methodCheckSpace has no request and no response. It fails with StorageFailure if the peer's disk is nearly full.
+	// methodCheckSpace has no request. It fails with StorageFailure if the peer's disk is nearly full. Its response has a byte if
+	// the peer is ready and lacks over maxBacklogBytes of packs.
 	methodCheckSpace                    = "disk.check"
 	spacePollInterval, spacePollTimeout = 250 * time.Millisecond, 500 * time.Millisecond
+	// maxBacklogBytes is about 8 s of packs at 30,000 claims a second.
+	maxBacklogBytes = 1 << 30
 )
 
 func (s *Server) handleCheckSpace(context.Context, uint64, []byte) ([]byte, error) {
+	if s.config.Replica.GetStatus().Recovered && s.config.Packs.GetStatus().BacklogBytes > maxBacklogBytes {
+		return []byte{1}, s.config.CheckDiskSpace()
+	}
 	return nil, s.config.CheckDiskSpace()
 }
 
@@ -29,34 +35,50 @@ func (s *Server) checkDiskSpace() error {
 	return s.config.CheckDiskSpace()
 }
 
-// monitorVoterSpace keeps voterSpaceRefusal current until ctx ends.
+// monitorVoterSpace keeps voterSpaceRefusal and backlogRefusal current until ctx ends.
 func (s *Server) monitorVoterSpace(ctx context.Context) {
 	for wait.Sleep(ctx, spacePollInterval) == nil {
-		s.voterSpaceRefusal.Store(s.pollVoterSpace(ctx))
+		reports := s.pollVoterSpace(ctx)
+		s.voterSpaceRefusal.Store(findSpaceRefusal(reports))
+		s.backlogRefusal.Store(findBacklogRefusal(reports))
 	}
 }
 
-func (s *Server) pollVoterSpace(ctx context.Context) *apierror.Error {
+// spaceReport is a voter's answer to methodCheckSpace.
+type spaceReport struct {
+	voterID  uint64
+	response []byte
+	err      error
+}
+
+func (s *Server) pollVoterSpace(ctx context.Context) []spaceReport {
 	ctx, cancel := context.WithTimeout(ctx, spacePollTimeout)
 	defer cancel()
 	voters := s.config.Replica.GetStatus().Membership.GetVoters()
-	results := make([]error, len(voters))
+	reports := make([]spaceReport, len(voters))
 	var calls sync.WaitGroup
 	for i, voter := range voters {
-		if voter == s.config.Transport.ID() {
-			results[i] = s.config.CheckDiskSpace()
+		report := &reports[i]
+		if report.voterID = voter; voter == s.config.Transport.ID() {
+			report.response, report.err = s.handleCheckSpace(ctx, voter, nil)
 		} else {
-			calls.Go(func() { _, results[i] = s.config.Transport.Call(ctx, voter, lanes.Raft, methodCheckSpace, nil) })
+			calls.Go(func() {
+				report.response, report.err = s.config.Transport.Call(ctx, voter, lanes.Raft, methodCheckSpace, nil)
+			})
 		}
 	}
 	calls.Wait()
-	var nearlyFull []uint64
+	return reports
+}
+
+func findSpaceRefusal(reports []spaceReport) *apierror.Error {
+	var voters, nearlyFull []uint64
 	spaceCount := 0
-	for i, err := range results {
-		if err == nil {
+	for _, report := range reports {
+		if voters = append(voters, report.voterID); report.err == nil {
 			spaceCount++
-		} else if apierror.ReasonOf(err) == apierror.StorageFailure {
-			nearlyFull = append(nearlyFull, voters[i])
+		} else if apierror.ReasonOf(report.err) == apierror.StorageFailure {
+			nearlyFull = append(nearlyFull, report.voterID)
 		}
 	}
 	if len(nearlyFull) == 0 || 2*spaceCount > len(voters) {
@@ -64,4 +86,18 @@ func (s *Server) pollVoterSpace(ctx context.Context) *apierror.Error {
 	}
 	return apierror.New(apierror.StorageFailure,
 		"the disks of voters %v are nearly full, and new claims and transfers need space on a reachable majority of %v", nearlyFull, voters)
+}
+
+// findBacklogRefusal admits no more packs than all healthy voters can follow. One slow voter does not set the pace.
+func findBacklogRefusal(reports []spaceReport) *apierror.Error {
+	var lagging []uint64
+	for _, report := range reports {
+		if report.err == nil && len(report.response) > 0 {
+			lagging = append(lagging, report.voterID)
+		}
+	}
+	if len(lagging) < 2 {
+		return nil
+	}
+	return apierror.New(apierror.Overloaded, "voters %v each lack over %d MiB of packs, so claims with members must wait", lagging, maxBacklogBytes>>20)
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
@@ -17,14 +17,12 @@ const maxEvaluationFetches = 8
 type suspenderKey struct{}
 
 // ReadLocalMembers is loadMembers without the fetch of a missing body.
-func (s *Server) ReadLocalMembers(body registry.Body) (_ claim.Members, err error) {
-	compressed := body.Inline
-	if body.External {
-		if compressed, err = s.config.Bodies.GetLocalBody(body.ClaimID); err != nil {
-			return nil, err
-		}
+func (s *Server) ReadLocalMembers(body registry.Body) (claim.Members, error) {
+	compressed, err := s.config.Packs.ReadLocalBody(body)
+	if err != nil {
+		return nil, err
 	}
-	return bodystore.Decompress(compressed)
+	return packcodec.DecompressBody(compressed)
 }
 
 // loadEvaluatedMembers is loadMembers for an evaluation. It releases the evaluation's worker while it fetches a missing body.
@@ -34,7 +32,7 @@ func (s *Server) loadEvaluatedMembers(ctx context.Context, body registry.Body) (
 		return s.loadMembers(ctx, body)
 	}
 	members, err := s.ReadLocalMembers(body)
-	if err == nil || !body.External {
+	if err == nil || body.Pack.Number == 0 {
 		return members, err
 	}
 	var compressed []byte
@@ -43,7 +41,7 @@ func (s *Server) loadEvaluatedMembers(ctx context.Context, body registry.Body) (
 		select {
 		case s.fetchSlots <- struct{}{}:
 			hasSlot = true
-			compressed, err = s.loadCompressedMembers(ctx, body)
+			compressed, err = s.config.Packs.ReadBody(ctx, body)
 		case <-ctx.Done(): // suspend then fails.
 		}
 	})
@@ -53,5 +51,5 @@ func (s *Server) loadEvaluatedMembers(ctx context.Context, body registry.Body) (
 	if err := cmp.Or(refusal, err); err != nil {
 		return nil, err
 	}
-	return bodystore.Decompress(compressed)
+	return packcodec.DecompressBody(compressed)
 }

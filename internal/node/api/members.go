@@ -8,8 +8,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -66,11 +66,11 @@ func (s *Server) StreamMembers(
 
 // GetBody implements RegistryService.
 func (s *Server) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
-	located, err := s.locateBody(ctx, request.GetConsistency(), request.GetClaimId(), bodystore.MaxBodyBytes/claim.MaxMembers)
+	located, err := s.locateBody(ctx, request.GetConsistency(), request.GetClaimId(), bodycodec.MaxBodySize/claim.MaxMembers)
 	if err != nil {
 		return nil, err
 	}
-	body, err := s.loadCompressedMembers(ctx, located.Body)
+	body, err := s.config.Packs.ReadBody(ctx, located.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -133,16 +133,9 @@ func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, c
 
 // loadMembers returns the members of a body that has at least one.
 func (s *Server) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
-	compressed, err := s.loadCompressedMembers(ctx, body)
+	compressed, err := s.config.Packs.ReadBody(ctx, body)
 	if err != nil {
 		return nil, err
 	}
-	return bodystore.Decompress(compressed)
-}
-
-func (s *Server) loadCompressedMembers(ctx context.Context, body registry.Body) ([]byte, error) {
-	if body.External {
-		return s.config.Bodies.GetBody(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
-	}
-	return body.Inline, nil
+	return packcodec.DecompressBody(compressed)
 }

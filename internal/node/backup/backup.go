@@ -5,11 +5,11 @@
 //	header   "bcrbackup" and the format version (uint32)
 //	section  the registry's genesis file
 //	state    a registry snapshot
-//	sections each external body as it is stored, in seal order
+//	sections each pack, in the order of the state's table
 //
-// A section is its size (uint32) and its bytes. The state says which bodies must follow and what their roots are,
+// A section is its size (uint32) and its bytes. The state says which packs must follow and what their hashes are,
 // so a restore detects a missing or altered one. A backup file is the stream, compressed with Zstandard.
-// In format version 1, the section of a body holds its packed members.
+// Format versions 1 and 2 have only legacy packs, each of which is one body. In version 1, its section holds the packed members.
 package backup
 
 import (
@@ -19,26 +19,25 @@ import (
 	"io"
 
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 const (
 	streamMagic   = "bcrbackup"
-	formatVersion = 2
+	formatVersion = 3
 	// packedFormatVersion is the oldest version that Restore reads.
 	packedFormatVersion = 1
+	packsPerListing     = 1024
 )
 
 var streamHeader = binary.BigEndian.AppendUint32([]byte(streamMagic), formatVersion)
 
-// GetBodyFunc returns the compressed members of a sealed claim with an external body.
-type GetBodyFunc func(context.Context, bodysync.Reference) ([]byte, error)
+// GetPackFunc returns the bytes of a sealed pack.
+type GetPackFunc func(context.Context, registry.Pack) ([]byte, error)
 
-// Write writes the backup stream of the registry at view. While it scans claims without an external body, it makes empty writes
-// to show progress.
-func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, view *registry.View, getBody GetBodyFunc) error {
+// Write writes the backup stream of the registry at view.
+func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, view *registry.View, getPack GetPackFunc) error {
 	encodedGenesis, err := document.Encode()
 	if err != nil {
 		return err
@@ -52,36 +51,32 @@ func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, vie
 	if err := view.WriteSnapshot(writer); err != nil {
 		return err
 	}
-	writeNothing := func() error {
-		_, err := writer.Write(nil)
-		return err
-	}
-	return visitExternalBodies(view, writeNothing, func(body registry.Body) error {
-		compressed, err := getBody(ctx, bodysync.Reference{ClaimID: body.ClaimID, MembersRoot: body.MembersRoot})
+	return visitPacks(view, func(pack registry.Pack) error {
+		content, err := getPack(ctx, pack)
 		if err != nil {
 			return err
 		}
-		return writeSection(writer, compressed)
+		return writeSection(writer, content)
 	})
 }
 
-func visitExternalBodies(view *registry.View, beforePage func() error, visit func(registry.Body) error) error {
-	for sequence := registry.Sequence(0); sequence < view.LastSequence(); {
-		if err := beforePage(); err != nil {
-			return err
-		}
-		bodies, lastSequence, err := view.ListExternalBodies(sequence)
+func visitPacks(view *registry.View, visit func(registry.Pack) error) error {
+	for after := registry.PackNumber(0); after < view.GetPackCount(); after += packsPerListing {
+		packs, err := view.ListPacks(after, packsPerListing)
 		if err != nil {
 			return err
 		}
-		for _, body := range bodies {
-			if err := visit(body); err != nil {
-				return fmt.Errorf("body of claim %s: %w", body.ClaimID, err)
+		for _, pack := range packs {
+			if err := visit(pack); err != nil {
+				return describePackFailure(pack, err)
 			}
 		}
-		sequence = lastSequence
 	}
 	return nil
+}
+
+func describePackFailure(pack registry.Pack, cause error) error {
+	return fmt.Errorf("pack %d, with the body of the claim with sequence %d: %w", pack.Number, pack.FirstSequence, cause)
 }
 
 func writeSection(writer io.Writer, content []byte) error {

@@ -45,7 +45,7 @@ type testCluster struct {
 func newClusterConfig(t *testing.T, replicaCount int) devnet.Config {
 	return devnet.Config{
 		Directory: t.TempDir(), SourceDirectory: t.TempDir(), ReplicaCount: replicaCount,
-		SourceArgs: []string{"--blocks=300"}, NodeArgs: []string{"--inline-body-bytes=2048"},
+		SourceArgs: []string{"--blocks=300"},
 	}
 }
 

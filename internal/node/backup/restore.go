@@ -11,13 +11,16 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -25,8 +28,8 @@ import (
 
 const (
 	maxGenesisBytes = 256 << 20
-	// bodyWriterCount is the number of bodies that can share one fsync.
-	bodyWriterCount = 16
+	// packWriterCount is the number of packs that can share one fsync.
+	packWriterCount = 16
 )
 
 // RestoreConfig configures Restore.
@@ -159,12 +162,12 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	if err := addUnfreezes(r.document, r.Published, view); err != nil {
 		return err
 	}
-	if err := r.restoreBodies(ctx, stream, view); err != nil {
+	if err := r.restorePacks(ctx, stream, state, view); err != nil {
 		return err
 	}
 	// Reading to the end also verifies the checksum of the compressed file.
 	if extra, err := io.ReadAll(io.LimitReader(stream, 1)); err != nil || len(extra) > 0 {
-		return errors.Join(errors.New("backup does not end after its last body"), err)
+		return errors.Join(errors.New("backup does not end after its last pack"), err)
 	}
 	return nil
 }
@@ -196,47 +199,47 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 	return nil
 }
 
-func (r *restoration) restoreBodies(ctx context.Context, stream io.Reader, view *registry.View) error {
-	store, err := bodystore.Open(bodystore.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.BodiesDirectory)})
+// restorePacks also marks the packs and saves the cursor, which spares the first start a scan of the table.
+func (r *restoration) restorePacks(ctx context.Context, stream io.Reader, state *registry.Store, view *registry.View) (err error) {
+	store, err := packstore.Open(packstore.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.BodiesDirectory)})
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	_, generation, cursorErr := store.GetCursor()
+	restored, stateErr := packcore.RegistryState{Store: state, RegistryID: r.document.RegistryID}.GetProgress()
+	if err := errors.Join(cursorErr, stateErr); err != nil {
+		return err
+	}
 	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(bodyWriterCount)
-	err = visitExternalBodies(view, ctx.Err, func(body registry.Body) error {
-		compressed, err := r.readBody(stream)
+	writers.SetLimit(packWriterCount)
+	err = visitPacks(view, func(pack registry.Pack) error {
+		content, err := r.readPack(stream)
 		if err != nil {
 			return err
 		}
 		writers.Go(func() error {
-			if err := bodystore.Verify(compressed, body.MembersRoot); err != nil {
-				return fmt.Errorf("body of claim %s does not match its members_root: %w", body.ClaimID, err)
+			verified := packcore.AssemblePack(pack, [][]byte{content})
+			if verified == nil {
+				return describePackFailure(pack, errors.New("it does not match its hash or members_root"))
 			}
-			return store.Put(ctx, body.ClaimID, compressed, uint64(view.CommitIndex()))
+			_, err := store.MarkSealed(generation, uint64(pack.Number), []common.Hash{pack.Name})
+			return errors.Join(err, store.Put(packstore.PriorityClaim, packstore.Record{Name: pack.Name, Content: verified, KeepUntilIndex: uint64(view.CommitIndex())}))
 		})
 		return ctx.Err()
 	})
-	if err = errors.Join(writers.Wait(), err); err == nil {
-		err = markBodiesComplete(store, view.LastSequence())
-	}
-	return errors.Join(err, store.Close())
-}
-
-// markBodiesComplete spares the first start a scan of the claims through lastSequence for missing bodies.
-func markBodiesComplete(store *bodystore.Store, lastSequence registry.Sequence) error {
-	cursor, err := store.GetCursor()
-	if cursor.Sequence = uint64(lastSequence); err != nil {
+	if err := errors.Join(writers.Wait(), err); err != nil {
 		return err
 	}
-	return store.SetCursor(cursor)
+	return errors.Join(store.SetCursor(generation, packstore.Cursor{LogID: restored.LogID, HeldNumber: uint64(restored.PackCount)}), store.FlushIndex())
 }
 
-func (r *restoration) readBody(stream io.Reader) ([]byte, error) {
+func (r *restoration) readPack(stream io.Reader) ([]byte, error) {
 	if r.version == packedFormatVersion {
 		members, err := readSection(stream, bodycodec.MaxMembersSize)
 		return bodycodec.CompressMembers(members), err
 	}
-	return readSection(stream, bodystore.MaxBodyBytes)
+	return readSection(stream, packcodec.MaxBytes)
 }
 
 func readSection(stream io.Reader, maxSize uint32) ([]byte, error) {

@@ -18,7 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodysync"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
@@ -39,17 +39,19 @@ func initializeCluster(t testing.TB) (provision.Layout, *genesis.Genesis) {
 	return layout, document
 }
 
-// buildStream returns the backup stream of a registry with one external body, and the registry's cluster directory.
+// buildStream returns the backup stream of a registry with one pack, and the registry's cluster directory.
 func buildStream(t testing.TB) ([]byte, provision.Layout) {
 	layout, document := initializeCluster(t)
 	state := registrytest.New(t, func(config *registry.Config) { config.Genesis.RegistryID = document.RegistryID })
 	state.AddBlocks(3, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
 	seal := state.BuildSeal(state.NewClaim(0, 2))
-	seal.InlineBody, seal.KeepUntilIndex = nil, 100
-	state.MustApply(registry.EncodeSeal(seal))
+	entries := []packcore.Entry{{ClaimID: seal.ID, Body: bodycodec.CompressMembers(seal.Members.Members)}}
+	replication := packcore.NewReplication(packcore.Placement{KeepUntilIndex: 100}, entries)
+	seal.BodyOffset, seal.BodySize = entries[0].Offset, uint32(len(entries[0].Body))
+	require.Nil(t, state.MustApply(registry.EncodeSealBatch(replication.GetReference(), []*registry.Seal{seal})).Seals[0].Err)
 	var stream bytes.Buffer
-	require.NoError(t, Write(t.Context(), &stream, document, state.View(), func(context.Context, bodysync.Reference) ([]byte, error) {
-		return bodycodec.CompressMembers(seal.Members.Members), nil
+	require.NoError(t, Write(t.Context(), &stream, document, state.View(), func(context.Context, registry.Pack) ([]byte, error) {
+		return replication.GetPack(), nil
 	}))
 	return stream.Bytes(), layout
 }
@@ -75,7 +77,7 @@ func TestFailedRestoreLeavesTheClusterDirectoryUsable(t *testing.T) {
 		"not a backup":             {Path: writeFile(t, stream[1:]), Epoch: 2},
 		"unexpected EOF":           {Path: writeFile(t, stream[:len(stream)-1]), Epoch: 2},
 		"does not end":             {Path: writeFile(t, append(bytes.Clone(stream), 0)), Epoch: 2},
-		"match its members_root":   {Path: writeFile(t, altered), Epoch: 2},
+		"match its hash":           {Path: writeFile(t, altered), Epoch: 2},
 		"above the backup's epoch": {Path: writeFile(t, stream), Epoch: 1},
 	} {
 		config.Layout = layout

@@ -53,8 +53,8 @@ func forwardClaim(t *testing.T, fake *fakeReplicas) (outcome sealing.Outcome) {
 	require.NoError(t, err)
 	candidate := &sealing.Candidate{IsVerified: true, Finish: func(final sealing.Outcome) { outcome = final }}
 	candidate.Claim = &claim.Claim{Scope: claim.Scope{Filter: filter}}
-	newForwarder(replicas, nil).commitCandidates(t.Context(), []*sealing.Candidate{candidate})
-	return outcome
+	newForwarder(replicas, nil).commitUnpacked(t.Context(), []*sealing.Candidate{candidate})
+	return candidate.ConcludeOutcome(outcome)
 }
 
 func TestRefusalAfterAResendIsAnUnknownOutcome(t *testing.T) {

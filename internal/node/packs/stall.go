@@ -26,7 +26,7 @@ type stallDetector struct {
 	replicaIDs    []uint64
 	requiredCount int
 	timeout       time.Duration
-	replicas map[uint64]*replicaProgress
+	replicas      map[uint64]*replicaProgress
 }
 
 func newStallDetector(replicaIDs []uint64, requiredCount int, timeout time.Duration, now time.Time) *stallDetector {

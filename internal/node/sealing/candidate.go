@@ -55,13 +55,13 @@ type Outcome struct {
 }
 
 // CommitFunc is the replica's half. It returns once it has finished every candidate, and uses none afterwards. The
-// candidates of one call have at most one Pack.
+// candidates of one call have at most one Pack, and fit in one command.
 type CommitFunc func(ctx context.Context, candidates []*Candidate)
 
 // ConcludeOutcome returns what the client may learn from the outcome of the last attempt. A refusal covers only that attempt, unless it
 // is conclusive.
 func (c *Candidate) ConcludeOutcome(last Outcome) Outcome {
-	if last.Err != nil && c.MayBeApplied && !apierror.From(last.Err).IsConclusive() {
+	if last.Err != nil && c.MayBeApplied && c.IsVerified && !apierror.From(last.Err).IsConclusive() {
 		last.Err = apierror.New(apierror.OutcomeUnknown, "an earlier attempt of the gateway may still seal the claim; last attempt: %v", last.Err)
 	}
 	return last

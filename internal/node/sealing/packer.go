@@ -19,6 +19,8 @@ const (
 	// maxSealAttempts bounds the repetitions of a stale seal, each of which follows an election, a membership change or the end
 	// of its pack's retention.
 	maxSealAttempts = 3
+	// staleRetryDelay lets the replica that gives the next placement learn of that change.
+	staleRetryDelay = 20 * time.Millisecond
 	// largePackInterval replaces BatchInterval while the writer prefers large packs.
 	largePackInterval = 32 * time.Millisecond
 	// batchTimeout bounds all steps of a batch. No caller can end it: one that left after the write would have stored bytes for which
@@ -135,6 +137,7 @@ func (p *Packer) sealBatch(batch []*packing, priority packstore.Priority) {
 	ctx, cancel := context.WithTimeout(context.Background(), batchTimeout)
 	defer cancel()
 	for attempt := 1; len(batch) > 0; attempt++ {
+		time.Sleep(time.Duration(attempt-1) * staleRetryDelay)
 		batch = p.runStep(ctx, batch, func(work *packing) bool {
 			if work.outcome.Placement != nil && work.ctx.Err() != nil && !work.wasWritten {
 				work.outcome = newAbandonedOutcome(work.ctx)

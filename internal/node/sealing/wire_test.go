@@ -3,9 +3,11 @@ package sealing_test
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/node/sealing"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
@@ -18,10 +20,14 @@ func TestSealFromAGatewayHasTheSameCommand(t *testing.T) {
 	state.AddBlocks(3, ledgertest.NewEvent(template.Filter.Terms()[0], *template.Subject))
 	head := state.Chain.Head()
 	var sent []*sealing.Candidate
+	pack := &registry.PackReference{Name: common.Hash{1}, Size: 2, KeepUntilIndex: 3, ConfigurationIndex: 4, Term: 5, ArchiveIndex: 6}
 	for i, statement := range []*claim.Claim{state.NewClaim(0, head), state.NewSeriesClaim(0, head), template} {
 		sent = append(sent, &sealing.Candidate{Seal: *state.BuildSeal(statement), IsVerified: true, RequiredAttestorEpoch: 4})
 		sent[i].InlineBody, sent[i].AbsentAtIndex, sent[i].PrecedingTimestamp = nil, 0, 5
-		sent[i].FirstUnseenSequence = 6
+		sent[i].FirstUnseenSequence, sent[i].Signature, sent[i].MembersSize = 6, claim.Signature{7}, 8
+		if sent[i].NeedsPack() {
+			sent[i].Pack, sent[i].BodyOffset, sent[i].BodySize = pack, 9, 10
+		}
 		sent[i].Checkpoint.Height += uint64(i)
 	}
 	require.NotEmpty(t, sent[0].Members.LastMatches)
@@ -32,11 +38,22 @@ func TestSealFromAGatewayHasTheSameCommand(t *testing.T) {
 	require.NoError(t, err)
 	for i, expected := range sent {
 		expected.Gateway = registry.Gateway{ID: 3, RegistryEpoch: 2}
-		require.Equal(t, registry.EncodeSeal(&expected.Seal), registry.EncodeSeal(&received[i].Seal))
-		require.Equal(t, expected.Members.Body, received[i].Members.Body)
+		require.Equal(t, registry.EncodeSealBatch(expected.Pack, []*registry.Seal{&expected.Seal}), registry.EncodeSealBatch(received[i].Pack, []*registry.Seal{&received[i].Seal}))
+		require.Equal(t, expected.MembersSize, received[i].MembersSize)
+		require.Equal(t, expected.Claim.IsAllWallet(), received[i].Members.Body != nil, "only the seal of a series needs the body")
 		require.Equal(t, expected.RequiredAttestorEpoch, received[i].RequiredAttestorEpoch)
 	}
 	for length := range encoded {
 		require.NotPanics(t, func() { _, _ = sealing.DecodeCandidates(3, encoded[:length]) })
 	}
+}
+
+func TestPlacementReachesOnlyTheCandidatesThatNeedAPack(t *testing.T) {
+	placement := &packcore.Placement{Term: 1, ConfigurationIndex: 2, KeepUntilIndex: 3, VoterIDs: []uint64{4, 5}, LeaderID: 5, ArchiveURL: "s3://b", ArchiveIndex: 6}
+	sent := []sealing.Outcome{{Sequence: 7, CommitIndex: 8}, {Placement: placement}, {}}
+	encoded, err := sealing.EncodeOutcomes(sent)
+	require.NoError(t, err)
+	received, err := sealing.DecodeOutcomes(encoded, len(sent))
+	require.NoError(t, err)
+	require.Equal(t, sent, received)
 }

@@ -20,7 +20,8 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/ops/audit"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
@@ -251,7 +252,7 @@ func TestEachDefectIsReported(t *testing.T) {
 		"covers height 0":    editResponse(func(r *bcrv1.ListSeriesResponse) { r.Series[0].Gaps = nil }),
 		"covers height 3":    editResponse(func(r *bcrv1.ListSeriesResponse) { r.Series[0].FinalHeight = r.Series[0].TipHeight }),
 		"its members_root": editResponse(func(r *bcrv1.GetBodyResponse) {
-			members, _ := bodystore.Decompress(r.GetBody())
+			members, _ := packcodec.DecompressBody(r.GetBody())
 			members, _ = new(ledger.Event).Decode(members)
 			r.Body = bodycodec.CompressMembers(members)
 		}),
@@ -326,7 +327,7 @@ func TestIncompleteSearchForABodyIsNotAViolation(t *testing.T) {
 		case count == 1:
 			return apierror.New(apierror.Unavailable, "the replica is shutting down")
 		case count <= 20:
-			return apierror.New(apierror.Unavailable, "%v", bodystore.ErrSearchIncomplete)
+			return apierror.New(apierror.Unavailable, "%v", packstore.ErrIndexing)
 		}
 		return nil
 	})

@@ -9,7 +9,9 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/node/bodies/bodystore"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/node/packs"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -56,7 +58,9 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision,
 	})
 }
 
-// readBody waits for the replicas' search of their segments, which each request advances by one step. After a failure it asks
+const indexingRetryDelay = 50 * time.Millisecond
+
+// readBody waits while a replica is indexing its segments. After a failure it asks
 // each replica directly, because the error of a.registry is that of its last attempt, which may have gone to a stopped one.
 func (a *auditor) readBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	response, err := a.registry.GetBody(ctx, request)
@@ -79,7 +83,7 @@ func (a *auditor) readBody(ctx context.Context, request *bcrv1.GetBodyRequest) (
 	return nil, err
 }
 
-// searchBody asks one replica until its search has ended. It returns errNoAnswer if the replica is down or too slow.
+// searchBody asks one replica until no replica is indexing. It returns errNoAnswer if the replica is down or too slow.
 func (a *auditor) searchBody(ctx context.Context, replicaURL string, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	replica, err := a.newReplicaClient(replicaURL, 2*searchStepTimeout)
 	if err != nil {
@@ -98,8 +102,11 @@ func (a *auditor) searchBody(ctx context.Context, replicaURL string, request *bc
 		if cancel(); hasTimedOut {
 			return nil, errNoAnswer
 		}
-		if !bodystore.IsSearchIncomplete(err) {
+		if !packs.IsIndexing(err) {
 			return response, err
+		}
+		if err := wait.Sleep(ctx, indexingRetryDelay); err != nil {
+			return nil, errNoAnswer
 		}
 	}
 }
@@ -110,7 +117,7 @@ func (a *auditor) checkBody(ctx context.Context, decision *bcrv1.Decision, store
 	var members claim.Members
 	response, err := a.readBody(ctx, &bcrv1.GetBodyRequest{Consistency: requireIndex(decision), ClaimId: sealed.GetClaimId()})
 	if err == nil {
-		members, err = bodystore.Decompress(response.GetBody())
+		members, err = packcodec.DecompressBody(response.GetBody())
 	}
 	if err != nil {
 		return fmt.Errorf("body of claim %s is unreadable: %w", sealed.GetClaimId(), err)

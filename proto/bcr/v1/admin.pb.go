@@ -347,6 +347,105 @@ func (x *RevokeGatewayResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+type SetArchiveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// s3://BUCKET[/PREFIX][?OPTIONS] or file:///DIRECTORY, without credentials. An empty one removes the archive. It cannot change once
+	// the archive may hold the only copy of a pack.
+	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// A pack is durable once the archive has stored it.
+	AllowsEviction bool `protobuf:"varint,2,opt,name=allows_eviction,json=allowsEviction,proto3" json:"allows_eviction,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SetArchiveRequest) Reset() {
+	*x = SetArchiveRequest{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveRequest) ProtoMessage() {}
+
+func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
+func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetArchiveRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *SetArchiveRequest) GetAllowsEviction() bool {
+	if x != nil {
+		return x.AllowsEviction
+	}
+	return false
+}
+
+type SetArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveResponse) Reset() {
+	*x = SetArchiveResponse{}
+	mi := &file_bcr_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveResponse) ProtoMessage() {}
+
+func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
+func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetArchiveResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 type TransferLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -356,7 +455,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[6]
+	mi := &file_bcr_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +467,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[6]
+	mi := &file_bcr_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +480,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransferLeaderRequest) GetReplicaId() uint64 {
@@ -400,7 +499,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[7]
+	mi := &file_bcr_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +511,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[7]
+	mi := &file_bcr_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +524,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferLeaderResponse) GetCommitIndex() uint64 {
@@ -444,7 +543,7 @@ type SetSweepQuorumRequest struct {
 
 func (x *SetSweepQuorumRequest) Reset() {
 	*x = SetSweepQuorumRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[8]
+	mi := &file_bcr_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +555,7 @@ func (x *SetSweepQuorumRequest) String() string {
 func (*SetSweepQuorumRequest) ProtoMessage() {}
 
 func (x *SetSweepQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[8]
+	mi := &file_bcr_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +568,7 @@ func (x *SetSweepQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweepQuorumRequest.ProtoReflect.Descriptor instead.
 func (*SetSweepQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetSweepQuorumRequest) GetQuorum() *SweepQuorum {
@@ -488,7 +587,7 @@ type SetSweepQuorumResponse struct {
 
 func (x *SetSweepQuorumResponse) Reset() {
 	*x = SetSweepQuorumResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[9]
+	mi := &file_bcr_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +599,7 @@ func (x *SetSweepQuorumResponse) String() string {
 func (*SetSweepQuorumResponse) ProtoMessage() {}
 
 func (x *SetSweepQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[9]
+	mi := &file_bcr_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +612,7 @@ func (x *SetSweepQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweepQuorumResponse.ProtoReflect.Descriptor instead.
 func (*SetSweepQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetSweepQuorumResponse) GetCommitIndex() uint64 {
@@ -532,7 +631,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +643,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[10]
+	mi := &file_bcr_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +656,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetLimitsRequest) GetLimits() *Limits {
@@ -576,7 +675,7 @@ type SetLimitsResponse struct {
 
 func (x *SetLimitsResponse) Reset() {
 	*x = SetLimitsResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +687,7 @@ func (x *SetLimitsResponse) String() string {
 func (*SetLimitsResponse) ProtoMessage() {}
 
 func (x *SetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[11]
+	mi := &file_bcr_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +700,7 @@ func (x *SetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*SetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetLimitsResponse) GetCommitIndex() uint64 {
@@ -620,7 +719,7 @@ type AddSeriesRequest struct {
 
 func (x *AddSeriesRequest) Reset() {
 	*x = AddSeriesRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +731,7 @@ func (x *AddSeriesRequest) String() string {
 func (*AddSeriesRequest) ProtoMessage() {}
 
 func (x *AddSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[12]
+	mi := &file_bcr_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +744,7 @@ func (x *AddSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSeriesRequest.ProtoReflect.Descriptor instead.
 func (*AddSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddSeriesRequest) GetDefinition() *SeriesDefinition {
@@ -664,7 +763,7 @@ type AddSeriesResponse struct {
 
 func (x *AddSeriesResponse) Reset() {
 	*x = AddSeriesResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +775,7 @@ func (x *AddSeriesResponse) String() string {
 func (*AddSeriesResponse) ProtoMessage() {}
 
 func (x *AddSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[13]
+	mi := &file_bcr_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +788,7 @@ func (x *AddSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSeriesResponse.ProtoReflect.Descriptor instead.
 func (*AddSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddSeriesResponse) GetCommitIndex() uint64 {
@@ -708,7 +807,7 @@ type SetPolicyDateRequest struct {
 
 func (x *SetPolicyDateRequest) Reset() {
 	*x = SetPolicyDateRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +819,7 @@ func (x *SetPolicyDateRequest) String() string {
 func (*SetPolicyDateRequest) ProtoMessage() {}
 
 func (x *SetPolicyDateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[14]
+	mi := &file_bcr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +832,7 @@ func (x *SetPolicyDateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyDateRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyDateRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetPolicyDateRequest) GetPolicyDate() string {
@@ -752,7 +851,7 @@ type SetPolicyDateResponse struct {
 
 func (x *SetPolicyDateResponse) Reset() {
 	*x = SetPolicyDateResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +863,7 @@ func (x *SetPolicyDateResponse) String() string {
 func (*SetPolicyDateResponse) ProtoMessage() {}
 
 func (x *SetPolicyDateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[15]
+	mi := &file_bcr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +876,7 @@ func (x *SetPolicyDateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyDateResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyDateResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetPolicyDateResponse) GetCommitIndex() uint64 {
@@ -796,7 +895,7 @@ type RetireSeriesRequest struct {
 
 func (x *RetireSeriesRequest) Reset() {
 	*x = RetireSeriesRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +907,7 @@ func (x *RetireSeriesRequest) String() string {
 func (*RetireSeriesRequest) ProtoMessage() {}
 
 func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[16]
+	mi := &file_bcr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +920,7 @@ func (x *RetireSeriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSeriesRequest.ProtoReflect.Descriptor instead.
 func (*RetireSeriesRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireSeriesRequest) GetName() string {
@@ -840,7 +939,7 @@ type RetireSeriesResponse struct {
 
 func (x *RetireSeriesResponse) Reset() {
 	*x = RetireSeriesResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +951,7 @@ func (x *RetireSeriesResponse) String() string {
 func (*RetireSeriesResponse) ProtoMessage() {}
 
 func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[17]
+	mi := &file_bcr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +964,7 @@ func (x *RetireSeriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSeriesResponse.ProtoReflect.Descriptor instead.
 func (*RetireSeriesResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetireSeriesResponse) GetCommitIndex() uint64 {
@@ -884,7 +983,7 @@ type SetDesignatedAccountsRequest struct {
 
 func (x *SetDesignatedAccountsRequest) Reset() {
 	*x = SetDesignatedAccountsRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +995,7 @@ func (x *SetDesignatedAccountsRequest) String() string {
 func (*SetDesignatedAccountsRequest) ProtoMessage() {}
 
 func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[18]
+	mi := &file_bcr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1008,7 @@ func (x *SetDesignatedAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDesignatedAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetDesignatedAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetDesignatedAccountsRequest) GetAccounts() *DesignatedAccounts {
@@ -928,7 +1027,7 @@ type SetDesignatedAccountsResponse struct {
 
 func (x *SetDesignatedAccountsResponse) Reset() {
 	*x = SetDesignatedAccountsResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1039,7 @@ func (x *SetDesignatedAccountsResponse) String() string {
 func (*SetDesignatedAccountsResponse) ProtoMessage() {}
 
 func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[19]
+	mi := &file_bcr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1052,7 @@ func (x *SetDesignatedAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDesignatedAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetDesignatedAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetDesignatedAccountsResponse) GetCommitIndex() uint64 {
@@ -973,7 +1072,7 @@ type UnfreezeRequest struct {
 
 func (x *UnfreezeRequest) Reset() {
 	*x = UnfreezeRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1084,7 @@ func (x *UnfreezeRequest) String() string {
 func (*UnfreezeRequest) ProtoMessage() {}
 
 func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[20]
+	mi := &file_bcr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1097,7 @@ func (x *UnfreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeRequest.ProtoReflect.Descriptor instead.
 func (*UnfreezeRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnfreezeRequest) GetAttestors() *AttestorSet {
@@ -1024,7 +1123,7 @@ type UnfreezeResponse struct {
 
 func (x *UnfreezeResponse) Reset() {
 	*x = UnfreezeResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[21]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1135,7 @@ func (x *UnfreezeResponse) String() string {
 func (*UnfreezeResponse) ProtoMessage() {}
 
 func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[21]
+	mi := &file_bcr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1148,7 @@ func (x *UnfreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfreezeResponse.ProtoReflect.Descriptor instead.
 func (*UnfreezeResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnfreezeResponse) GetCommitIndex() uint64 {
@@ -1070,7 +1169,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[22]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1181,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[22]
+	mi := &file_bcr_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1194,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VouchRequest) GetReplicaId() uint64 {
@@ -1123,7 +1222,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[23]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1234,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[23]
+	mi := &file_bcr_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1247,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VouchResponse) GetCommitIndex() uint64 {
@@ -1173,7 +1272,7 @@ type PinStateRequest struct {
 
 func (x *PinStateRequest) Reset() {
 	*x = PinStateRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[24]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1284,7 @@ func (x *PinStateRequest) String() string {
 func (*PinStateRequest) ProtoMessage() {}
 
 func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[24]
+	mi := &file_bcr_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1297,7 @@ func (x *PinStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateRequest.ProtoReflect.Descriptor instead.
 func (*PinStateRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type PinStateResponse struct {
@@ -1210,7 +1309,7 @@ type PinStateResponse struct {
 
 func (x *PinStateResponse) Reset() {
 	*x = PinStateResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[25]
+	mi := &file_bcr_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1321,7 @@ func (x *PinStateResponse) String() string {
 func (*PinStateResponse) ProtoMessage() {}
 
 func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[25]
+	mi := &file_bcr_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1334,7 @@ func (x *PinStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStateResponse.ProtoReflect.Descriptor instead.
 func (*PinStateResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PinStateResponse) GetCommitIndex() uint64 {
@@ -1255,7 +1354,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[26]
+	mi := &file_bcr_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1366,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[26]
+	mi := &file_bcr_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1379,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStateHashRequest) GetCommitIndex() uint64 {
@@ -1300,7 +1399,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[27]
+	mi := &file_bcr_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1411,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[27]
+	mi := &file_bcr_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1424,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStateHashResponse) GetCommitIndex() uint64 {
@@ -1350,7 +1449,7 @@ type StreamBackupRequest struct {
 
 func (x *StreamBackupRequest) Reset() {
 	*x = StreamBackupRequest{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[28]
+	mi := &file_bcr_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1461,7 @@ func (x *StreamBackupRequest) String() string {
 func (*StreamBackupRequest) ProtoMessage() {}
 
 func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[28]
+	mi := &file_bcr_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1474,7 @@ func (x *StreamBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupRequest.ProtoReflect.Descriptor instead.
 func (*StreamBackupRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type StreamBackupResponse struct {
@@ -1392,7 +1491,7 @@ type StreamBackupResponse struct {
 
 func (x *StreamBackupResponse) Reset() {
 	*x = StreamBackupResponse{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[29]
+	mi := &file_bcr_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1503,7 @@ func (x *StreamBackupResponse) String() string {
 func (*StreamBackupResponse) ProtoMessage() {}
 
 func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[29]
+	mi := &file_bcr_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1516,7 @@ func (x *StreamBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBackupResponse.ProtoReflect.Descriptor instead.
 func (*StreamBackupResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamBackupResponse) GetChunk() []byte {
@@ -1462,7 +1561,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_bcr_v1_admin_proto_msgTypes[30]
+	mi := &file_bcr_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1573,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_admin_proto_msgTypes[30]
+	mi := &file_bcr_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1586,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_bcr_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupReport) GetRegistryId() string {
@@ -1544,6 +1643,11 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x04R\tgatewayId\":\n" +
 	"\x15RevokeGatewayResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"N\n" +
+	"\x11SetArchiveRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
+	"\x0fallows_eviction\x18\x02 \x01(\bR\x0eallowsEviction\"7\n" +
+	"\x12SetArchiveResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"6\n" +
 	"\x15TransferLeaderRequest\x12\x1d\n" +
 	"\n" +
@@ -1615,12 +1719,14 @@ const file_bcr_v1_admin_proto_rawDesc = "" +
 	"\fVouchSubject\x12\x1d\n" +
 	"\x19VOUCH_SUBJECT_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aVOUCH_SUBJECT_GENESIS_FILE\x10\x01\x12\x1b\n" +
-	"\x17VOUCH_SUBJECT_LOG_EPOCH\x10\x022\xe0\b\n" +
+	"\x17VOUCH_SUBJECT_LOG_EPOCH\x10\x022\xa5\t\n" +
 	"\fAdminService\x12C\n" +
 	"\n" +
 	"AddReplica\x12\x19.bcr.v1.AddReplicaRequest\x1a\x1a.bcr.v1.AddReplicaResponse\x12L\n" +
 	"\rRemoveReplica\x12\x1c.bcr.v1.RemoveReplicaRequest\x1a\x1d.bcr.v1.RemoveReplicaResponse\x12L\n" +
-	"\rRevokeGateway\x12\x1c.bcr.v1.RevokeGatewayRequest\x1a\x1d.bcr.v1.RevokeGatewayResponse\x12O\n" +
+	"\rRevokeGateway\x12\x1c.bcr.v1.RevokeGatewayRequest\x1a\x1d.bcr.v1.RevokeGatewayResponse\x12C\n" +
+	"\n" +
+	"SetArchive\x12\x19.bcr.v1.SetArchiveRequest\x1a\x1a.bcr.v1.SetArchiveResponse\x12O\n" +
 	"\x0eTransferLeader\x12\x1d.bcr.v1.TransferLeaderRequest\x1a\x1e.bcr.v1.TransferLeaderResponse\x12O\n" +
 	"\x0eSetSweepQuorum\x12\x1d.bcr.v1.SetSweepQuorumRequest\x1a\x1e.bcr.v1.SetSweepQuorumResponse\x12@\n" +
 	"\tSetLimits\x12\x18.bcr.v1.SetLimitsRequest\x1a\x19.bcr.v1.SetLimitsResponse\x12@\n" +
@@ -1647,7 +1753,7 @@ func file_bcr_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_bcr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_bcr_v1_admin_proto_goTypes = []any{
 	(VouchSubject)(0),                     // 0: bcr.v1.VouchSubject
 	(*AddReplicaRequest)(nil),             // 1: bcr.v1.AddReplicaRequest
@@ -1656,82 +1762,86 @@ var file_bcr_v1_admin_proto_goTypes = []any{
 	(*RemoveReplicaResponse)(nil),         // 4: bcr.v1.RemoveReplicaResponse
 	(*RevokeGatewayRequest)(nil),          // 5: bcr.v1.RevokeGatewayRequest
 	(*RevokeGatewayResponse)(nil),         // 6: bcr.v1.RevokeGatewayResponse
-	(*TransferLeaderRequest)(nil),         // 7: bcr.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),        // 8: bcr.v1.TransferLeaderResponse
-	(*SetSweepQuorumRequest)(nil),         // 9: bcr.v1.SetSweepQuorumRequest
-	(*SetSweepQuorumResponse)(nil),        // 10: bcr.v1.SetSweepQuorumResponse
-	(*SetLimitsRequest)(nil),              // 11: bcr.v1.SetLimitsRequest
-	(*SetLimitsResponse)(nil),             // 12: bcr.v1.SetLimitsResponse
-	(*AddSeriesRequest)(nil),              // 13: bcr.v1.AddSeriesRequest
-	(*AddSeriesResponse)(nil),             // 14: bcr.v1.AddSeriesResponse
-	(*SetPolicyDateRequest)(nil),          // 15: bcr.v1.SetPolicyDateRequest
-	(*SetPolicyDateResponse)(nil),         // 16: bcr.v1.SetPolicyDateResponse
-	(*RetireSeriesRequest)(nil),           // 17: bcr.v1.RetireSeriesRequest
-	(*RetireSeriesResponse)(nil),          // 18: bcr.v1.RetireSeriesResponse
-	(*SetDesignatedAccountsRequest)(nil),  // 19: bcr.v1.SetDesignatedAccountsRequest
-	(*SetDesignatedAccountsResponse)(nil), // 20: bcr.v1.SetDesignatedAccountsResponse
-	(*UnfreezeRequest)(nil),               // 21: bcr.v1.UnfreezeRequest
-	(*UnfreezeResponse)(nil),              // 22: bcr.v1.UnfreezeResponse
-	(*VouchRequest)(nil),                  // 23: bcr.v1.VouchRequest
-	(*VouchResponse)(nil),                 // 24: bcr.v1.VouchResponse
-	(*PinStateRequest)(nil),               // 25: bcr.v1.PinStateRequest
-	(*PinStateResponse)(nil),              // 26: bcr.v1.PinStateResponse
-	(*GetStateHashRequest)(nil),           // 27: bcr.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),          // 28: bcr.v1.GetStateHashResponse
-	(*StreamBackupRequest)(nil),           // 29: bcr.v1.StreamBackupRequest
-	(*StreamBackupResponse)(nil),          // 30: bcr.v1.StreamBackupResponse
-	(*BackupReport)(nil),                  // 31: bcr.v1.BackupReport
-	(*Replica)(nil),                       // 32: bcr.v1.Replica
-	(*Succession)(nil),                    // 33: bcr.v1.Succession
-	(*SweepQuorum)(nil),                   // 34: bcr.v1.SweepQuorum
-	(*Limits)(nil),                        // 35: bcr.v1.Limits
-	(*SeriesDefinition)(nil),              // 36: bcr.v1.SeriesDefinition
-	(*DesignatedAccounts)(nil),            // 37: bcr.v1.DesignatedAccounts
-	(*AttestorSet)(nil),                   // 38: bcr.v1.AttestorSet
+	(*SetArchiveRequest)(nil),             // 7: bcr.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),            // 8: bcr.v1.SetArchiveResponse
+	(*TransferLeaderRequest)(nil),         // 9: bcr.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),        // 10: bcr.v1.TransferLeaderResponse
+	(*SetSweepQuorumRequest)(nil),         // 11: bcr.v1.SetSweepQuorumRequest
+	(*SetSweepQuorumResponse)(nil),        // 12: bcr.v1.SetSweepQuorumResponse
+	(*SetLimitsRequest)(nil),              // 13: bcr.v1.SetLimitsRequest
+	(*SetLimitsResponse)(nil),             // 14: bcr.v1.SetLimitsResponse
+	(*AddSeriesRequest)(nil),              // 15: bcr.v1.AddSeriesRequest
+	(*AddSeriesResponse)(nil),             // 16: bcr.v1.AddSeriesResponse
+	(*SetPolicyDateRequest)(nil),          // 17: bcr.v1.SetPolicyDateRequest
+	(*SetPolicyDateResponse)(nil),         // 18: bcr.v1.SetPolicyDateResponse
+	(*RetireSeriesRequest)(nil),           // 19: bcr.v1.RetireSeriesRequest
+	(*RetireSeriesResponse)(nil),          // 20: bcr.v1.RetireSeriesResponse
+	(*SetDesignatedAccountsRequest)(nil),  // 21: bcr.v1.SetDesignatedAccountsRequest
+	(*SetDesignatedAccountsResponse)(nil), // 22: bcr.v1.SetDesignatedAccountsResponse
+	(*UnfreezeRequest)(nil),               // 23: bcr.v1.UnfreezeRequest
+	(*UnfreezeResponse)(nil),              // 24: bcr.v1.UnfreezeResponse
+	(*VouchRequest)(nil),                  // 25: bcr.v1.VouchRequest
+	(*VouchResponse)(nil),                 // 26: bcr.v1.VouchResponse
+	(*PinStateRequest)(nil),               // 27: bcr.v1.PinStateRequest
+	(*PinStateResponse)(nil),              // 28: bcr.v1.PinStateResponse
+	(*GetStateHashRequest)(nil),           // 29: bcr.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),          // 30: bcr.v1.GetStateHashResponse
+	(*StreamBackupRequest)(nil),           // 31: bcr.v1.StreamBackupRequest
+	(*StreamBackupResponse)(nil),          // 32: bcr.v1.StreamBackupResponse
+	(*BackupReport)(nil),                  // 33: bcr.v1.BackupReport
+	(*Replica)(nil),                       // 34: bcr.v1.Replica
+	(*Succession)(nil),                    // 35: bcr.v1.Succession
+	(*SweepQuorum)(nil),                   // 36: bcr.v1.SweepQuorum
+	(*Limits)(nil),                        // 37: bcr.v1.Limits
+	(*SeriesDefinition)(nil),              // 38: bcr.v1.SeriesDefinition
+	(*DesignatedAccounts)(nil),            // 39: bcr.v1.DesignatedAccounts
+	(*AttestorSet)(nil),                   // 40: bcr.v1.AttestorSet
 }
 var file_bcr_v1_admin_proto_depIdxs = []int32{
-	32, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
-	33, // 1: bcr.v1.RemoveReplicaResponse.successions:type_name -> bcr.v1.Succession
-	34, // 2: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
-	35, // 3: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
-	36, // 4: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
-	37, // 5: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
-	38, // 6: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
+	34, // 0: bcr.v1.AddReplicaRequest.replica:type_name -> bcr.v1.Replica
+	35, // 1: bcr.v1.RemoveReplicaResponse.successions:type_name -> bcr.v1.Succession
+	36, // 2: bcr.v1.SetSweepQuorumRequest.quorum:type_name -> bcr.v1.SweepQuorum
+	37, // 3: bcr.v1.SetLimitsRequest.limits:type_name -> bcr.v1.Limits
+	38, // 4: bcr.v1.AddSeriesRequest.definition:type_name -> bcr.v1.SeriesDefinition
+	39, // 5: bcr.v1.SetDesignatedAccountsRequest.accounts:type_name -> bcr.v1.DesignatedAccounts
+	40, // 6: bcr.v1.UnfreezeRequest.attestors:type_name -> bcr.v1.AttestorSet
 	0,  // 7: bcr.v1.VouchRequest.subject:type_name -> bcr.v1.VouchSubject
 	0,  // 8: bcr.v1.VouchResponse.subject:type_name -> bcr.v1.VouchSubject
-	31, // 9: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
+	33, // 9: bcr.v1.StreamBackupResponse.report:type_name -> bcr.v1.BackupReport
 	1,  // 10: bcr.v1.AdminService.AddReplica:input_type -> bcr.v1.AddReplicaRequest
 	3,  // 11: bcr.v1.AdminService.RemoveReplica:input_type -> bcr.v1.RemoveReplicaRequest
 	5,  // 12: bcr.v1.AdminService.RevokeGateway:input_type -> bcr.v1.RevokeGatewayRequest
-	7,  // 13: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
-	9,  // 14: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
-	11, // 15: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
-	13, // 16: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
-	17, // 17: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
-	15, // 18: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
-	19, // 19: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
-	21, // 20: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
-	23, // 21: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
-	25, // 22: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
-	27, // 23: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
-	29, // 24: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
-	2,  // 25: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
-	4,  // 26: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
-	6,  // 27: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
-	8,  // 28: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
-	10, // 29: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
-	12, // 30: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
-	14, // 31: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
-	18, // 32: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
-	16, // 33: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
-	20, // 34: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
-	22, // 35: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
-	24, // 36: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
-	26, // 37: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
-	28, // 38: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
-	30, // 39: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
-	25, // [25:40] is the sub-list for method output_type
-	10, // [10:25] is the sub-list for method input_type
+	7,  // 13: bcr.v1.AdminService.SetArchive:input_type -> bcr.v1.SetArchiveRequest
+	9,  // 14: bcr.v1.AdminService.TransferLeader:input_type -> bcr.v1.TransferLeaderRequest
+	11, // 15: bcr.v1.AdminService.SetSweepQuorum:input_type -> bcr.v1.SetSweepQuorumRequest
+	13, // 16: bcr.v1.AdminService.SetLimits:input_type -> bcr.v1.SetLimitsRequest
+	15, // 17: bcr.v1.AdminService.AddSeries:input_type -> bcr.v1.AddSeriesRequest
+	19, // 18: bcr.v1.AdminService.RetireSeries:input_type -> bcr.v1.RetireSeriesRequest
+	17, // 19: bcr.v1.AdminService.SetPolicyDate:input_type -> bcr.v1.SetPolicyDateRequest
+	21, // 20: bcr.v1.AdminService.SetDesignatedAccounts:input_type -> bcr.v1.SetDesignatedAccountsRequest
+	23, // 21: bcr.v1.AdminService.Unfreeze:input_type -> bcr.v1.UnfreezeRequest
+	25, // 22: bcr.v1.AdminService.Vouch:input_type -> bcr.v1.VouchRequest
+	27, // 23: bcr.v1.AdminService.PinState:input_type -> bcr.v1.PinStateRequest
+	29, // 24: bcr.v1.AdminService.GetStateHash:input_type -> bcr.v1.GetStateHashRequest
+	31, // 25: bcr.v1.AdminService.StreamBackup:input_type -> bcr.v1.StreamBackupRequest
+	2,  // 26: bcr.v1.AdminService.AddReplica:output_type -> bcr.v1.AddReplicaResponse
+	4,  // 27: bcr.v1.AdminService.RemoveReplica:output_type -> bcr.v1.RemoveReplicaResponse
+	6,  // 28: bcr.v1.AdminService.RevokeGateway:output_type -> bcr.v1.RevokeGatewayResponse
+	8,  // 29: bcr.v1.AdminService.SetArchive:output_type -> bcr.v1.SetArchiveResponse
+	10, // 30: bcr.v1.AdminService.TransferLeader:output_type -> bcr.v1.TransferLeaderResponse
+	12, // 31: bcr.v1.AdminService.SetSweepQuorum:output_type -> bcr.v1.SetSweepQuorumResponse
+	14, // 32: bcr.v1.AdminService.SetLimits:output_type -> bcr.v1.SetLimitsResponse
+	16, // 33: bcr.v1.AdminService.AddSeries:output_type -> bcr.v1.AddSeriesResponse
+	20, // 34: bcr.v1.AdminService.RetireSeries:output_type -> bcr.v1.RetireSeriesResponse
+	18, // 35: bcr.v1.AdminService.SetPolicyDate:output_type -> bcr.v1.SetPolicyDateResponse
+	22, // 36: bcr.v1.AdminService.SetDesignatedAccounts:output_type -> bcr.v1.SetDesignatedAccountsResponse
+	24, // 37: bcr.v1.AdminService.Unfreeze:output_type -> bcr.v1.UnfreezeResponse
+	26, // 38: bcr.v1.AdminService.Vouch:output_type -> bcr.v1.VouchResponse
+	28, // 39: bcr.v1.AdminService.PinState:output_type -> bcr.v1.PinStateResponse
+	30, // 40: bcr.v1.AdminService.GetStateHash:output_type -> bcr.v1.GetStateHashResponse
+	32, // 41: bcr.v1.AdminService.StreamBackup:output_type -> bcr.v1.StreamBackupResponse
+	26, // [26:42] is the sub-list for method output_type
+	10, // [10:26] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1751,7 +1861,7 @@ func file_bcr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_admin_proto_rawDesc), len(file_bcr_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,8 +49,8 @@ type copier struct {
 	// markedIndex is a commit index through which every sealed pack is marked.
 	markedIndex statemachine.CommitIndex
 	// missing is ordered by number.
-	missing     []*missingPack
-	lostCount   int
+	missing   []*missingPack
+	lostCount int
 
 	round *round
 	// completions wait for the next round, because the current one may have passed damage that preceded them.

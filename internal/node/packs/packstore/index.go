@@ -48,7 +48,9 @@ type indexEntry struct {
 }
 
 func (e *indexEntry) findCopy(expected packCopy) int {
-	return slices.IndexFunc(e.copies, func(stored packCopy) bool { return stored.Segment == expected.Segment && stored.Offset == expected.Offset })
+	return slices.IndexFunc(e.copies, func(stored packCopy) bool {
+		return stored.Segment == expected.Segment && stored.Offset == expected.Offset
+	})
 }
 
 // addCopy replaces a copy at the same location.

@@ -108,8 +108,10 @@ type CandidateBatch struct {
 	RegistryEpoch uint64       `protobuf:"varint,1,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	Candidates    []*Candidate `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// The distinct filters and checkpoints of the candidates.
-	Filters       []*v1.Filter     `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
-	Checkpoints   []*v1.Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Filters     []*v1.Filter     `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
+	Checkpoints []*v1.Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Holds the body of every candidate with members. Without it, the replica only checks those, and answers with a placement.
+	Pack          *PackReference `protobuf:"bytes,5,opt,name=pack,proto3" json:"pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,191 @@ func (x *CandidateBatch) GetCheckpoints() []*v1.Checkpoint {
 	return nil
 }
 
+func (x *CandidateBatch) GetPack() *PackReference {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+// PackReference is a registry.PackReference.
+type PackReference struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size               uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	KeepUntilIndex     uint64                 `protobuf:"varint,3,opt,name=keep_until_index,json=keepUntilIndex,proto3" json:"keep_until_index,omitempty"`
+	ConfigurationIndex uint64                 `protobuf:"varint,4,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	Term               uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	ArchiveIndex       uint64                 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PackReference) Reset() {
+	*x = PackReference{}
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackReference) ProtoMessage() {}
+
+func (x *PackReference) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackReference.ProtoReflect.Descriptor instead.
+func (*PackReference) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PackReference) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *PackReference) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *PackReference) GetKeepUntilIndex() uint64 {
+	if x != nil {
+		return x.KeepUntilIndex
+	}
+	return 0
+}
+
+func (x *PackReference) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *PackReference) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *PackReference) GetArchiveIndex() uint64 {
+	if x != nil {
+		return x.ArchiveIndex
+	}
+	return 0
+}
+
+// Placement is a packcore.Placement.
+type Placement struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Term               uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	ConfigurationIndex uint64                 `protobuf:"varint,2,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	KeepUntilIndex     uint64                 `protobuf:"varint,3,opt,name=keep_until_index,json=keepUntilIndex,proto3" json:"keep_until_index,omitempty"`
+	VoterIds           []uint64               `protobuf:"varint,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	LeaderId           uint64                 `protobuf:"varint,5,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	ArchiveUrl         string                 `protobuf:"bytes,6,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
+	ArchiveIndex       uint64                 `protobuf:"varint,7,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Placement) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Placement) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
+func (x *Placement) GetKeepUntilIndex() uint64 {
+	if x != nil {
+		return x.KeepUntilIndex
+	}
+	return 0
+}
+
+func (x *Placement) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
+func (x *Placement) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *Placement) GetArchiveUrl() string {
+	if x != nil {
+		return x.ArchiveUrl
+	}
+	return ""
+}
+
+func (x *Placement) GetArchiveIndex() uint64 {
+	if x != nil {
+		return x.ArchiveIndex
+	}
+	return 0
+}
+
 type Candidate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClaimId []byte                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
@@ -184,13 +371,14 @@ type Candidate struct {
 	Members *VerifiedMembers `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
 	// That of SubmitClaimRequest.
 	FirstUnseenSequence uint64 `protobuf:"varint,6,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
+	Signature           []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[2]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +390,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[2]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +403,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Candidate) GetClaimId() []byte {
@@ -260,22 +448,34 @@ func (x *Candidate) GetFirstUnseenSequence() uint64 {
 	return 0
 }
 
+func (x *Candidate) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type VerifiedMembers struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	CheckpointIndex  uint32                 `protobuf:"varint,1,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	ThroughTimestamp uint64                 `protobuf:"varint,2,opt,name=through_timestamp,json=throughTimestamp,proto3" json:"through_timestamp,omitempty"`
-	Body             []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Positions        []byte                 `protobuf:"bytes,4,opt,name=positions,proto3" json:"positions,omitempty"`
+	// Only for an all-wallet claim, whose seal lists its members.
+	Body      []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Positions []byte `protobuf:"bytes,4,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Packed events, one after another.
 	LastMatches        []byte `protobuf:"bytes,5,opt,name=last_matches,json=lastMatches,proto3" json:"last_matches,omitempty"`
 	PrecedingTimestamp uint64 `protobuf:"varint,6,opt,name=preceding_timestamp,json=precedingTimestamp,proto3" json:"preceding_timestamp,omitempty"`
+	MembersSize        uint32 `protobuf:"varint,7,opt,name=members_size,json=membersSize,proto3" json:"members_size,omitempty"`
+	BodyOffset         uint32 `protobuf:"varint,8,opt,name=body_offset,json=bodyOffset,proto3" json:"body_offset,omitempty"`
+	BodySize           uint32 `protobuf:"varint,9,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
+	MemberKinds        []byte `protobuf:"bytes,10,opt,name=member_kinds,json=memberKinds,proto3" json:"member_kinds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VerifiedMembers) Reset() {
 	*x = VerifiedMembers{}
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[3]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +487,7 @@ func (x *VerifiedMembers) String() string {
 func (*VerifiedMembers) ProtoMessage() {}
 
 func (x *VerifiedMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[3]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +500,7 @@ func (x *VerifiedMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedMembers.ProtoReflect.Descriptor instead.
 func (*VerifiedMembers) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VerifiedMembers) GetCheckpointIndex() uint32 {
@@ -345,17 +545,47 @@ func (x *VerifiedMembers) GetPrecedingTimestamp() uint64 {
 	return 0
 }
 
+func (x *VerifiedMembers) GetMembersSize() uint32 {
+	if x != nil {
+		return x.MembersSize
+	}
+	return 0
+}
+
+func (x *VerifiedMembers) GetBodyOffset() uint32 {
+	if x != nil {
+		return x.BodyOffset
+	}
+	return 0
+}
+
+func (x *VerifiedMembers) GetBodySize() uint32 {
+	if x != nil {
+		return x.BodySize
+	}
+	return 0
+}
+
+func (x *VerifiedMembers) GetMemberKinds() []byte {
+	if x != nil {
+		return x.MemberKinds
+	}
+	return nil
+}
+
 // OutcomeBatch has one outcome for each candidate, in their order.
 type OutcomeBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// For the outcomes with needs_pack.
+	Placement     *Placement `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomeBatch) Reset() {
 	*x = OutcomeBatch{}
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[4]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +597,7 @@ func (x *OutcomeBatch) String() string {
 func (*OutcomeBatch) ProtoMessage() {}
 
 func (x *OutcomeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[4]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,12 +610,19 @@ func (x *OutcomeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeBatch.ProtoReflect.Descriptor instead.
 func (*OutcomeBatch) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutcomeBatch) GetOutcomes() []*Outcome {
 	if x != nil {
 		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *OutcomeBatch) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -396,13 +633,14 @@ type Outcome struct {
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Error         *v1.ErrorReport        `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	WasProposed   bool                   `protobuf:"varint,4,opt,name=was_proposed,json=wasProposed,proto3" json:"was_proposed,omitempty"`
+	NeedsPack     bool                   `protobuf:"varint,5,opt,name=needs_pack,json=needsPack,proto3" json:"needs_pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[5]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +652,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[5]
+	mi := &file_bcr_internal_sealing_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +665,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetCommitIndex() uint64 {
@@ -458,6 +696,13 @@ func (x *Outcome) GetWasProposed() bool {
 	return false
 }
 
+func (x *Outcome) GetNeedsPack() bool {
+	if x != nil {
+		return x.NeedsPack
+	}
+	return false
+}
+
 var File_bcr_internal_sealing_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
@@ -473,35 +718,62 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\x05 \x03(\v29.bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntryR\rpeerAddresses\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x02\n" +
 	"\x0eCandidateBatch\x12%\n" +
 	"\x0eregistry_epoch\x18\x01 \x01(\x04R\rregistryEpoch\x12B\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\".bcr.internal.sealing.v1.CandidateR\n" +
 	"candidates\x12(\n" +
 	"\afilters\x18\x03 \x03(\v2\x0e.bcr.v1.FilterR\afilters\x124\n" +
-	"\vcheckpoints\x18\x04 \x03(\v2\x12.bcr.v1.CheckpointR\vcheckpoints\"\x9e\x02\n" +
+	"\vcheckpoints\x18\x04 \x03(\v2\x12.bcr.v1.CheckpointR\vcheckpoints\x12:\n" +
+	"\x04pack\x18\x05 \x01(\v2&.bcr.internal.sealing.v1.PackReferenceR\x04pack\"\xcb\x01\n" +
+	"\rPackReference\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12(\n" +
+	"\x10keep_until_index\x18\x03 \x01(\x04R\x0ekeepUntilIndex\x12/\n" +
+	"\x13configuration_index\x18\x04 \x01(\x04R\x12configurationIndex\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12#\n" +
+	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xfa\x01\n" +
+	"\tPlacement\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
+	"\x13configuration_index\x18\x02 \x01(\x04R\x12configurationIndex\x12(\n" +
+	"\x10keep_until_index\x18\x03 \x01(\x04R\x0ekeepUntilIndex\x12\x1b\n" +
+	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1b\n" +
+	"\tleader_id\x18\x05 \x01(\x04R\bleaderId\x12\x1f\n" +
+	"\varchive_url\x18\x06 \x01(\tR\n" +
+	"archiveUrl\x12#\n" +
+	"\rarchive_index\x18\a \x01(\x04R\farchiveIndex\"\xbc\x02\n" +
 	"\tCandidate\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12#\n" +
 	"\x05claim\x18\x02 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12!\n" +
 	"\ffilter_index\x18\x03 \x01(\rR\vfilterIndex\x126\n" +
 	"\x17required_attestor_epoch\x18\x04 \x01(\x04R\x15requiredAttestorEpoch\x12B\n" +
 	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\x122\n" +
-	"\x15first_unseen_sequence\x18\x06 \x01(\x04R\x13firstUnseenSequence\"\xef\x01\n" +
+	"\x15first_unseen_sequence\x18\x06 \x01(\x04R\x13firstUnseenSequence\x12\x1c\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\xf3\x02\n" +
 	"\x0fVerifiedMembers\x12)\n" +
 	"\x10checkpoint_index\x18\x01 \x01(\rR\x0fcheckpointIndex\x12+\n" +
 	"\x11through_timestamp\x18\x02 \x01(\x04R\x10throughTimestamp\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x1c\n" +
 	"\tpositions\x18\x04 \x01(\fR\tpositions\x12!\n" +
 	"\flast_matches\x18\x05 \x01(\fR\vlastMatches\x12/\n" +
-	"\x13preceding_timestamp\x18\x06 \x01(\x04R\x12precedingTimestamp\"L\n" +
+	"\x13preceding_timestamp\x18\x06 \x01(\x04R\x12precedingTimestamp\x12!\n" +
+	"\fmembers_size\x18\a \x01(\rR\vmembersSize\x12\x1f\n" +
+	"\vbody_offset\x18\b \x01(\rR\n" +
+	"bodyOffset\x12\x1b\n" +
+	"\tbody_size\x18\t \x01(\rR\bbodySize\x12!\n" +
+	"\fmember_kinds\x18\n" +
+	" \x01(\fR\vmemberKinds\"\x8e\x01\n" +
 	"\fOutcomeBatch\x12<\n" +
-	"\boutcomes\x18\x01 \x03(\v2 .bcr.internal.sealing.v1.OutcomeR\boutcomes\"\x96\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2 .bcr.internal.sealing.v1.OutcomeR\boutcomes\x12@\n" +
+	"\tplacement\x18\x02 \x01(\v2\".bcr.internal.sealing.v1.PlacementR\tplacement\"\xb5\x01\n" +
 	"\aOutcome\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\x12!\n" +
-	"\fwas_proposed\x18\x04 \x01(\bR\vwasProposedB>Z<github.com/wuyan-lending/bcr/internal/node/sealing/sealingpbb\x06proto3"
+	"\fwas_proposed\x18\x04 \x01(\bR\vwasProposed\x12\x1d\n" +
+	"\n" +
+	"needs_pack\x18\x05 \x01(\bR\tneedsPackB>Z<github.com/wuyan-lending/bcr/internal/node/sealing/sealingpbb\x06proto3"
 
 var (
 	file_bcr_internal_sealing_v1_gateway_proto_rawDescOnce sync.Once
@@ -515,35 +787,39 @@ func file_bcr_internal_sealing_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_sealing_v1_gateway_proto_rawDescData
 }
 
-var file_bcr_internal_sealing_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_bcr_internal_sealing_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bcr_internal_sealing_v1_gateway_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),   // 0: bcr.internal.sealing.v1.ReplicaStatus
 	(*CandidateBatch)(nil),  // 1: bcr.internal.sealing.v1.CandidateBatch
-	(*Candidate)(nil),       // 2: bcr.internal.sealing.v1.Candidate
-	(*VerifiedMembers)(nil), // 3: bcr.internal.sealing.v1.VerifiedMembers
-	(*OutcomeBatch)(nil),    // 4: bcr.internal.sealing.v1.OutcomeBatch
-	(*Outcome)(nil),         // 5: bcr.internal.sealing.v1.Outcome
-	nil,                     // 6: bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntry
-	(*v1.Checkpoint)(nil),   // 7: bcr.v1.Checkpoint
-	(*v1.Filter)(nil),       // 8: bcr.v1.Filter
-	(*v1.Claim)(nil),        // 9: bcr.v1.Claim
-	(*v1.ErrorReport)(nil),  // 10: bcr.v1.ErrorReport
+	(*PackReference)(nil),   // 2: bcr.internal.sealing.v1.PackReference
+	(*Placement)(nil),       // 3: bcr.internal.sealing.v1.Placement
+	(*Candidate)(nil),       // 4: bcr.internal.sealing.v1.Candidate
+	(*VerifiedMembers)(nil), // 5: bcr.internal.sealing.v1.VerifiedMembers
+	(*OutcomeBatch)(nil),    // 6: bcr.internal.sealing.v1.OutcomeBatch
+	(*Outcome)(nil),         // 7: bcr.internal.sealing.v1.Outcome
+	nil,                     // 8: bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntry
+	(*v1.Checkpoint)(nil),   // 9: bcr.v1.Checkpoint
+	(*v1.Filter)(nil),       // 10: bcr.v1.Filter
+	(*v1.Claim)(nil),        // 11: bcr.v1.Claim
+	(*v1.ErrorReport)(nil),  // 12: bcr.v1.ErrorReport
 }
 var file_bcr_internal_sealing_v1_gateway_proto_depIdxs = []int32{
-	7,  // 0: bcr.internal.sealing.v1.ReplicaStatus.checkpoint:type_name -> bcr.v1.Checkpoint
-	6,  // 1: bcr.internal.sealing.v1.ReplicaStatus.peer_addresses:type_name -> bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntry
-	2,  // 2: bcr.internal.sealing.v1.CandidateBatch.candidates:type_name -> bcr.internal.sealing.v1.Candidate
-	8,  // 3: bcr.internal.sealing.v1.CandidateBatch.filters:type_name -> bcr.v1.Filter
-	7,  // 4: bcr.internal.sealing.v1.CandidateBatch.checkpoints:type_name -> bcr.v1.Checkpoint
-	9,  // 5: bcr.internal.sealing.v1.Candidate.claim:type_name -> bcr.v1.Claim
-	3,  // 6: bcr.internal.sealing.v1.Candidate.members:type_name -> bcr.internal.sealing.v1.VerifiedMembers
-	5,  // 7: bcr.internal.sealing.v1.OutcomeBatch.outcomes:type_name -> bcr.internal.sealing.v1.Outcome
-	10, // 8: bcr.internal.sealing.v1.Outcome.error:type_name -> bcr.v1.ErrorReport
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 0: bcr.internal.sealing.v1.ReplicaStatus.checkpoint:type_name -> bcr.v1.Checkpoint
+	8,  // 1: bcr.internal.sealing.v1.ReplicaStatus.peer_addresses:type_name -> bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntry
+	4,  // 2: bcr.internal.sealing.v1.CandidateBatch.candidates:type_name -> bcr.internal.sealing.v1.Candidate
+	10, // 3: bcr.internal.sealing.v1.CandidateBatch.filters:type_name -> bcr.v1.Filter
+	9,  // 4: bcr.internal.sealing.v1.CandidateBatch.checkpoints:type_name -> bcr.v1.Checkpoint
+	2,  // 5: bcr.internal.sealing.v1.CandidateBatch.pack:type_name -> bcr.internal.sealing.v1.PackReference
+	11, // 6: bcr.internal.sealing.v1.Candidate.claim:type_name -> bcr.v1.Claim
+	5,  // 7: bcr.internal.sealing.v1.Candidate.members:type_name -> bcr.internal.sealing.v1.VerifiedMembers
+	7,  // 8: bcr.internal.sealing.v1.OutcomeBatch.outcomes:type_name -> bcr.internal.sealing.v1.Outcome
+	3,  // 9: bcr.internal.sealing.v1.OutcomeBatch.placement:type_name -> bcr.internal.sealing.v1.Placement
+	12, // 10: bcr.internal.sealing.v1.Outcome.error:type_name -> bcr.v1.ErrorReport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_sealing_v1_gateway_proto_init() }
@@ -557,7 +833,7 @@ func file_bcr_internal_sealing_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_sealing_v1_gateway_proto_rawDesc), len(file_bcr_internal_sealing_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,8 @@ const (
 	// AdminServiceRevokeGatewayProcedure is the fully-qualified name of the AdminService's
 	// RevokeGateway RPC.
 	AdminServiceRevokeGatewayProcedure = "/bcr.v1.AdminService/RevokeGateway"
+	// AdminServiceSetArchiveProcedure is the fully-qualified name of the AdminService's SetArchive RPC.
+	AdminServiceSetArchiveProcedure = "/bcr.v1.AdminService/SetArchive"
 	// AdminServiceTransferLeaderProcedure is the fully-qualified name of the AdminService's
 	// TransferLeader RPC.
 	AdminServiceTransferLeaderProcedure = "/bcr.v1.AdminService/TransferLeader"
@@ -82,6 +84,8 @@ type AdminServiceClient interface {
 	RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error)
 	// Refuses every later seal from a gateway, for good.
 	RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error)
+	// Names the archive. Every voter must be running and reach it, unless the call only ends the eviction or removes the archive.
+	SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	SetSweepQuorum(context.Context, *v1.SetSweepQuorumRequest) (*v1.SetSweepQuorumResponse, error)
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
@@ -131,6 +135,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceRevokeGatewayProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("RevokeGateway")),
+			connect.WithClientOptions(opts...),
+		),
+		setArchive: connect.NewClient[v1.SetArchiveRequest, v1.SetArchiveResponse](
+			httpClient,
+			baseURL+AdminServiceSetArchiveProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetArchive")),
 			connect.WithClientOptions(opts...),
 		),
 		transferLeader: connect.NewClient[v1.TransferLeaderRequest, v1.TransferLeaderResponse](
@@ -213,6 +223,7 @@ type adminServiceClient struct {
 	addReplica            *connect.Client[v1.AddReplicaRequest, v1.AddReplicaResponse]
 	removeReplica         *connect.Client[v1.RemoveReplicaRequest, v1.RemoveReplicaResponse]
 	revokeGateway         *connect.Client[v1.RevokeGatewayRequest, v1.RevokeGatewayResponse]
+	setArchive            *connect.Client[v1.SetArchiveRequest, v1.SetArchiveResponse]
 	transferLeader        *connect.Client[v1.TransferLeaderRequest, v1.TransferLeaderResponse]
 	setSweepQuorum        *connect.Client[v1.SetSweepQuorumRequest, v1.SetSweepQuorumResponse]
 	setLimits             *connect.Client[v1.SetLimitsRequest, v1.SetLimitsResponse]
@@ -248,6 +259,15 @@ func (c *adminServiceClient) RemoveReplica(ctx context.Context, req *v1.RemoveRe
 // RevokeGateway calls bcr.v1.AdminService.RevokeGateway.
 func (c *adminServiceClient) RevokeGateway(ctx context.Context, req *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error) {
 	response, err := c.revokeGateway.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetArchive calls bcr.v1.AdminService.SetArchive.
+func (c *adminServiceClient) SetArchive(ctx context.Context, req *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error) {
+	response, err := c.setArchive.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -366,6 +386,8 @@ type AdminServiceHandler interface {
 	RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error)
 	// Refuses every later seal from a gateway, for good.
 	RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error)
+	// Names the archive. Every voter must be running and reach it, unless the call only ends the eviction or removes the archive.
+	SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	SetSweepQuorum(context.Context, *v1.SetSweepQuorumRequest) (*v1.SetSweepQuorumResponse, error)
 	SetLimits(context.Context, *v1.SetLimitsRequest) (*v1.SetLimitsResponse, error)
@@ -411,6 +433,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceRevokeGatewayProcedure,
 		svc.RevokeGateway,
 		connect.WithSchema(adminServiceMethods.ByName("RevokeGateway")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSetArchiveHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSetArchiveProcedure,
+		svc.SetArchive,
+		connect.WithSchema(adminServiceMethods.ByName("SetArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceTransferLeaderHandler := connect.NewUnaryHandlerSimple(
@@ -493,6 +521,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRemoveReplicaHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeGatewayProcedure:
 			adminServiceRevokeGatewayHandler.ServeHTTP(w, r)
+		case AdminServiceSetArchiveProcedure:
+			adminServiceSetArchiveHandler.ServeHTTP(w, r)
 		case AdminServiceTransferLeaderProcedure:
 			adminServiceTransferLeaderHandler.ServeHTTP(w, r)
 		case AdminServiceSetSweepQuorumProcedure:
@@ -536,6 +566,10 @@ func (UnimplementedAdminServiceHandler) RemoveReplica(context.Context, *v1.Remov
 
 func (UnimplementedAdminServiceHandler) RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.RevokeGateway is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetArchive(context.Context, *v1.SetArchiveRequest) (*v1.SetArchiveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.AdminService.SetArchive is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error) {

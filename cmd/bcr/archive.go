@@ -1,0 +1,27 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+func newSetArchiveCommand(flags *clusterFlags) *cobra.Command {
+	request := new(bcrv1.SetArchiveRequest)
+	command := &cobra.Command{
+		Use:   "set-archive URL",
+		Short: "Name the S3 bucket or the directory that holds the registry's archive",
+		Long: "Name the archive, which every replica and gateway must reach. They take its credentials from the AWS SDK's usual sources.\n" +
+			"The URL cannot change once the archive may hold the only copy of a pack. Until then, an empty URL removes the archive.",
+		Example: "  bcr cluster set-archive 's3://bcr-archive?region=eu-west-1' --allow-eviction\n" +
+			"  bcr cluster set-archive file:///mnt/shared/bcr",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Url = arguments[0]
+			return callAdmin(command, flags, "The archive is set", bcrv1connect.AdminServiceClient.SetArchive, request)
+		},
+	}
+	command.Flags().BoolVar(&request.AllowsEviction, "allow-eviction", false, "let the archive hold the only copy of claims' members")
+	return command
+}

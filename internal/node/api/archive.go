@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	// methodReadProbe takes the key of an object, a space and the URL of an archive. It fails unless the replica can read that object.
+	methodReadProbe = "archive.probe"
+	probeTimeout    = 10 * time.Second
+)
+
+// SetArchive implements AdminService.
+func (s *Server) SetArchive(ctx context.Context, request *bcrv1.SetArchiveRequest) (*bcrv1.SetArchiveResponse, error) {
+	current, err := readConsistent(ctx, s, nil, func(view *registry.View) (registry.Archive, error) { return view.GetArchive(), nil })
+	// Ending the eviction must work while the archive is down.
+	if url := request.GetUrl(); err == nil && url != "" && (url != current.URL || request.GetAllowsEviction()) {
+		err = s.initializeArchive(ctx, url)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.proposeOperatorCommand(ctx, registry.EncodeSetArchive(request.GetUrl(), request.GetAllowsEviction()))
+	return &bcrv1.SetArchiveResponse{CommitIndex: uint64(result.CommitIndex)}, err
+}
+
+// initializeArchive writes the marker only if every voter reads a new object, so that a directory on one host's own disk is refused.
+func (s *Server) initializeArchive(ctx context.Context, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	key := "probes/" + rand.Text()
+	bucket, err := archive.Open(ctx, url, s.config.Genesis.RegistryID)
+	if apierror.ReasonOf(err) == apierror.InvalidArgument {
+		return err
+	}
+	if err == nil {
+		err = bucket.Put(ctx, key, []byte{1})
+	}
+	if err != nil {
+		return apierror.New(apierror.FailedPrecondition, "replica %d cannot use the archive: %v", s.config.Transport.ID(), err)
+	}
+	var reads errgroup.Group
+	for _, voter := range s.config.Replica.GetStatus().Membership.GetVoters() {
+		reads.Go(func() (err error) {
+			if request := []byte(key + " " + url); voter == s.config.Transport.ID() {
+				_, err = s.handleReadProbe(ctx, voter, request)
+			} else {
+				_, err = s.config.Transport.Call(ctx, voter, lanes.Forward, methodReadProbe, request)
+			}
+			if err != nil {
+				return apierror.New(apierror.FailedPrecondition, "every voter must read what replica %d writes to the archive, but replica %d did not: %v", s.config.Transport.ID(), voter, err)
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	return bucket.Initialize(ctx)
+}
+
+func (s *Server) handleReadProbe(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	key, url, _ := strings.Cut(string(request), " ")
+	bucket, err := archive.Open(ctx, url, s.config.Genesis.RegistryID)
+	if err == nil {
+		_, err = bucket.Get(ctx, key, 0, 1)
+	}
+	if err != nil {
+		return nil, apierror.New(apierror.FailedPrecondition, "%v", err)
+	}
+	return nil, nil
+}
