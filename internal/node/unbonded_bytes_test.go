@@ -50,8 +50,8 @@ func TestConcurrentClaimsThatLockOneBondWriteOneBody(t *testing.T) {
 			rivals[i], _ = seriesDraft.signRequest()
 		}
 		for _, requests := range [][]*bcrv1.SubmitClaimRequest{slices.Repeat([]*bcrv1.SubmitClaimRequest{resent}, 8), rivals} {
-			const sentBytes = `bcr_peer_sent_bytes_total{lane="body"}`
-			initialBytes, claimIDs := cluster.getMetric(sentBytes), make([]string, len(requests))
+			const writtenBytes = `bcr_packs_written_bytes_total{route="replicas"}`
+			initialBytes, claimIDs := cluster.getMetric(writtenBytes), make([]string, len(requests))
 			runConcurrently(len(requests), func(i int) {
 				response, _ := cluster.newDirectClient(0).SubmitClaim(t.Context(), requests[i])
 				claimIDs[i] = response.GetClaimId()
@@ -59,7 +59,7 @@ func TestConcurrentClaimsThatLockOneBondWriteOneBody(t *testing.T) {
 			time.Sleep(time.Second)
 			stored, err := cluster.client.GetBody(t.Context(), &bcrv1.GetBodyRequest{ClaimId: slices.Max(claimIDs)})
 			require.NoError(t, err)
-			assert.InEpsilon(t, (len(cluster.urls)-1)*len(stored.GetBody()), cluster.getMetric(sentBytes)-initialBytes, 0.5)
+			assert.InEpsilon(t, len(stored.GetBody()), cluster.getMetric(writtenBytes)-initialBytes, 0.1)
 		}
 	})
 }

@@ -18,7 +18,7 @@ var errNotLocal = errors.New("this replica has no intact copy")
 
 // ReadLocalBody returns the compressed members of a sealed claim. It waits for no peer.
 func (s *Service) ReadLocalBody(body registry.Body) ([]byte, error) {
-	if body.Pack.Number == 0 {
+	if body.MemberCount == 0 || len(body.Inline) > 0 {
 		return body.Inline, nil
 	}
 	content, err := s.config.Store.Read(body.Pack.Name, packcore.GetRange(body))

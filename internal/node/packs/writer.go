@@ -23,6 +23,8 @@ const (
 	putTimeout = 5 * time.Second
 	// archiveTimeout leaves time for the replicas within the 3 s after which a client gives up an attempt.
 	archiveTimeout = time.Second
+
+	routeReplicas, routeArchive = "replicas", "archive"
 )
 
 // WriterConfig configures a Writer. Logger and Metrics are optional.
@@ -51,7 +53,7 @@ type Writer struct {
 func NewWriter(config WriterConfig) *Writer {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	factory, labels := promauto.With(config.Metrics), []string{"route"}
-	return &Writer{
+	w := &Writer{
 		config: config, startTime: time.Now(),
 		packCounts: factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_total", Help: "Packs that this process made durable."}, labels),
 		packBytes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_bytes_total", Help: "Size of those packs."}, labels),
@@ -59,6 +61,15 @@ func NewWriter(config WriterConfig) *Writer {
 			Name: "bcr_archive_write_failures_total", Help: "Packs that went to the replicas because the archive failed or was slow.",
 		}),
 	}
+	for _, route := range []string{routeReplicas, routeArchive} { // A series that exists from the start has a rate at its first pack.
+		w.countPacks(route, 0, 0)
+	}
+	return w
+}
+
+func (w *Writer) countPacks(route string, packCount int, byteCount uint32) {
+	w.packCounts.WithLabelValues(route).Add(float64(packCount))
+	w.packBytes.WithLabelValues(route).Add(float64(byteCount))
 }
 
 // CheckQuorum returns a retryable refusal unless a majority of the voters is responsive. It writes nothing.
@@ -84,14 +95,13 @@ func (w *Writer) PrefersLargePacks() bool {
 // StorePack returns once the pack of entries is durable, and sets their offsets. An error is a retryable refusal.
 func (w *Writer) StorePack(ctx context.Context, placement packcore.Placement, priority packstore.Priority, entries []packcore.Entry) (*registry.PackReference, error) {
 	replication := packcore.NewReplication(placement, entries)
-	reference, route := replication.GetReference(), "replicas"
+	reference, route := replication.GetReference(), routeReplicas
 	if priority != packstore.PrioritySeries && w.storeInArchive(ctx, placement, replication) {
-		reference.ArchiveIndex, route = placement.ArchiveIndex, "archive"
+		reference.ArchiveIndex, route = placement.ArchiveIndex, routeArchive
 	} else if err := w.storeOnReplicas(ctx, placement, priority, replication); err != nil {
 		return nil, err
 	}
-	w.packCounts.WithLabelValues(route).Inc()
-	w.packBytes.WithLabelValues(route).Add(float64(reference.Size))
+	w.countPacks(route, 1, reference.Size)
 	return reference, nil
 }
 
