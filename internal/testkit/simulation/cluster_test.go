@@ -52,6 +52,7 @@ type cluster struct {
 	initialMembers    []core.Member
 	hosts             []*host // hosts[i] has id i+1
 	workload          workload
+	packs             *packWorld // nil unless the test simulates packs
 
 	allowsEarlierRules bool
 	// allowsRebuiltStates admits states without a membership, which a rebuild from an upgraded log passes through.

@@ -13,14 +13,14 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// disk has separate file systems, so that the log and the state can be lost independently.
-type disk struct{ log, state *vfs.MemFS }
+// disk has separate file systems, so that the log and the state can be lost independently. packs is nil until a replica has had any.
+type disk struct{ log, state, packs *vfs.MemFS }
 
 func newDisk() disk { return disk{log: vfs.NewCrashableMem(), state: vfs.NewCrashableMem()} }
 
 // copySynced returns what a power loss would leave.
 func (d disk) copySynced() disk {
-	return disk{log: d.log.CrashClone(vfs.CrashCloneCfg{}), state: d.state.CrashClone(vfs.CrashCloneCfg{})}
+	return disk{log: d.log.CrashClone(vfs.CrashCloneCfg{}), state: d.state.CrashClone(vfs.CrashCloneCfg{}), packs: copySyncedPacks(d.packs)}
 }
 
 // host is the machine of one replica. Its faults outlast a process.
@@ -75,6 +75,7 @@ func (h *host) startProcess() {
 	})
 	require.NoError(c.t, err)
 	started.status = started.core.GetStatus()
+	started.startPacks()
 	started.fireTimer()
 }
 
@@ -94,7 +95,7 @@ func (h *host) killProcess() {
 // cutPower ends the process silently and drops unsynced writes.
 func (h *host) cutPower() {
 	h.stopProcess()
-	h.disk.log = h.disk.log.CrashClone(vfs.CrashCloneCfg{})
+	h.disk.log, h.disk.packs = h.disk.log.CrashClone(vfs.CrashCloneCfg{}), copySyncedPacks(h.disk.packs)
 }
 
 func (h *host) restartWithDisk(replacement disk) {
@@ -112,6 +113,7 @@ func (h *host) stopProcess() (wasRunning bool) {
 	// Close flushes, so the host continues with a copy from before.
 	h.process, h.disk.state = nil, h.disk.state.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(h.cluster.t, stopped.store.Close())
+	stopped.stopPacks()
 	return true
 }
 

@@ -19,6 +19,7 @@ type process struct {
 	host        *host
 	core        *core.Core
 	store       *registry.Store
+	packs       *packReplica // nil unless the cluster has packs
 	status      core.Status
 	clockOffset time.Duration
 	flushAt     time.Duration
@@ -89,6 +90,10 @@ func (p *process) HasDiscoveredPeers() bool {
 // StartJob separates the effect of a job from its completion, so that a crash can fall before or between them.
 func (p *process) StartJob(worker core.Worker, work func() error, done func(error)) {
 	c := p.host.cluster
+	if worker == core.WorkerBodies && p.packs != nil {
+		p.packs.copyMissing(done)
+		return
+	}
 	duration := c.diskLatency
 	if worker == core.WorkerSync || worker == core.WorkerBodies {
 		duration *= 20

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
 // maxGarbagePercent is the share of a segment that may stay allocated to unsealed packs.
@@ -125,8 +127,8 @@ func (s *Store) removeSegment(segment segmentNumber, content segmentContent) err
 	if err := errors.Join(err, s.flushIndex()); err != nil {
 		return err
 	}
-	if err := s.config.FS.Remove(s.getSegmentPath(segment)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.config.FS.Remove(s.getSegmentPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	return filesystem.SyncDirectory(s.config.FS.OpenDir, s.config.Directory)
 }

@@ -158,7 +158,6 @@ func (s *Store) findCopies(name common.Hash) (copies []packCopy, gapErr, err err
 
 func (s *Store) suspectCopy(name common.Hash, failed packCopy, cause error) error {
 	s.config.Logger.Warn("a stored pack is damaged or unreadable", "pack", name, "error", cause)
-	s.writer.damagedSegment.Store(uint32(failed.Segment))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if errors.Is(cause, errOtherPack) { // The file was replaced by one of the same size.

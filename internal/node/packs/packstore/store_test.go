@@ -330,6 +330,14 @@ func TestMissingSegmentRevertsTheCursorAndCountsOnceItIsBack(t *testing.T) {
 	}
 }
 
+func TestNoPackIsWrittenToADeletedSegment(t *testing.T) {
+	store := openStore(t)
+	store.putRange(0, 1, 1)
+	require.NoError(t, store.disk.Remove(store.getSegmentPath(1)))
+	store.putRange(1, 2, 1)
+	store.requireHeld(1, 2)
+}
+
 func TestReturnedSegmentIsIndexedAlthoughItsNumberWasReused(t *testing.T) {
 	store := openStore(t)
 	store.putRange(0, 3, 1)

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,8 +65,6 @@ type pendingWrite struct {
 // its segment, and no acknowledgement depends on a file whose fsync has failed.
 type writer struct {
 	store *Store
-	// damagedSegment is the segment of the latest failed read, whose file may have been deleted.
-	damagedSegment atomic.Uint32
 
 	// slot has an element while a goroutine uses the following fields.
 	slot    chan struct{}
@@ -147,9 +144,6 @@ func (w *writer) commitNextGroup(own *pendingWrite) {
 		return
 	default:
 	}
-	if w.damagedSegment.Swap(0) == uint32(w.segment) {
-		w.closeSegment()
-	}
 	group := w.takeGroup()
 	err := w.appendGroup(group)
 	for _, write := range group {
@@ -160,6 +154,11 @@ func (w *writer) commitNextGroup(own *pendingWrite) {
 
 func (w *writer) appendGroup(group []*pendingWrite) error {
 	s := w.store
+	if w.file != nil { // A write to a file that was deleted or replaced would succeed.
+		if info, err := s.config.FS.Stat(s.getSegmentPath(w.segment)); err != nil || info.Size() != s.getSegment(w.segment).IndexedBytes {
+			w.closeSegment()
+		}
+	}
 	if w.file == nil {
 		if err := w.createSegment(); err != nil {
 			w.abandonSegment()
