@@ -14,9 +14,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/testkit/archivetest"
 )
 
 func TestMain(m *testing.M) {
+	archivetest.IsolateCredentials()
 	if len(os.Args) < 2 || os.Args[1] != "node" {
 		m.Run()
 		return

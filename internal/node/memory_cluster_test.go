@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -138,10 +137,5 @@ func (c *memoryCluster) newHTTP2Client(config *http.HTTP2Config) bcrv1connect.Re
 }
 
 func (c *memoryCluster) getMetric(series string) float64 {
-	response, err := c.httpClient.Get(c.urls[0] + "/metrics")
-	require.NoError(c.t, err)
-	defer response.Body.Close()
-	page, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
-	return parseMetric(c.t, string(page), series)
+	return c.readMetric(c.httpClient, c.urls[0], series)
 }

@@ -43,10 +43,23 @@ func parseURL(text string) (*url.URL, error) {
 	case err != nil:
 	case location.User != nil || strings.Contains(location.Query().Get("endpoint"), "@"):
 		return nil, apierror.New(apierror.InvalidArgument, "the archive URL must hold no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY on each host instead")
-	case location.Scheme == "s3" && location.Host != "", location.Scheme == "file" && location.Host == "" && location.RawQuery == "" && path.IsAbs(location.Path):
+	case location.Scheme == "s3" && location.Host != "" && hasKnownOptions(location):
+		return location, nil
+	case location.Scheme == "file" && location.Host == "" && location.RawQuery == "" && path.IsAbs(location.Path):
 		return location, nil
 	}
-	return nil, apierror.New(apierror.InvalidArgument, "the archive URL must be s3://BUCKET[/PREFIX][?OPTIONS] or file:///ABSOLUTE/DIRECTORY")
+	return nil, apierror.New(apierror.InvalidArgument, "the archive URL must be file:///ABSOLUTE/DIRECTORY or s3://BUCKET[/PREFIX][?OPTIONS], with options among %v", s3Options)
+}
+
+// s3Options are those of gocloud.dev/blob/s3blob that mean the same on every host.
+var s3Options = []string{"region", "endpoint", "use_path_style", "ssetype", "kmskeyid", "fips", "dualstack", "request_checksum_calculation"}
+
+func hasKnownOptions(location *url.URL) bool {
+	options, err := url.ParseQuery(location.RawQuery)
+	for _, name := range s3Options {
+		delete(options, name)
+	}
+	return err == nil && len(options) == 0
 }
 
 // Bucket is one registry's part of an archive. It is safe for concurrent use. Each call returns once its context has ended, even if
@@ -71,6 +84,8 @@ func Open(ctx context.Context, urlText string, registryID common.Hash) (*Bucket,
 			bucket.objects, err = fileblob.OpenBucket(location.Path, &fileblob.Options{NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
 		} else {
 			prefix, location.Path = strings.TrimPrefix(path.Join(location.Path, prefix), "/"), ""
+			// The callers verify what they read. The SDK cannot verify a range, and would log that for each.
+			location.RawQuery += "&response_checksum_validation=when_required"
 			bucket.objects, err = blob.OpenBucket(context.WithoutCancel(ctx), location.String())
 		}
 		if err != nil {

@@ -39,8 +39,8 @@ type WriterConfig struct {
 
 // Writer makes new packs durable. It is safe for concurrent use.
 type Writer struct {
-	config    WriterConfig
-	startTime time.Time
+	config  WriterConfig
+	getTime func() time.Duration
 	// packCounts and packBytes are by route.
 	packCounts, packBytes *prometheus.CounterVec
 	archiveFailures       prometheus.Counter
@@ -52,9 +52,10 @@ type Writer struct {
 // NewWriter returns a Writer.
 func NewWriter(config WriterConfig) *Writer {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	startTime := time.Now()
 	factory, labels := promauto.With(config.Metrics), []string{"route"}
 	w := &Writer{
-		config: config, startTime: time.Now(),
+		config: config, getTime: func() time.Duration { return time.Since(startTime) },
 		packCounts: factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_total", Help: "Packs that this process made durable."}, labels),
 		packBytes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_bytes_total", Help: "Size of those packs."}, labels),
 		archiveFailures: factory.NewCounter(prometheus.CounterOpts{
@@ -89,7 +90,7 @@ func (w *Writer) isLocal(replicaID uint64) bool {
 func (w *Writer) PrefersLargePacks() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.router.UsesArchive(time.Since(w.startTime))
+	return w.router.UsesArchive(w.getTime())
 }
 
 // StorePack returns once the pack of entries is durable, and sets their offsets. An error is a retryable refusal.
@@ -107,7 +108,7 @@ func (w *Writer) StorePack(ctx context.Context, placement packcore.Placement, pr
 
 func (w *Writer) storeInArchive(ctx context.Context, placement packcore.Placement, replication *packcore.Replication) (isStored bool) {
 	w.mutex.Lock()
-	usesArchive := w.router.SelectArchive(time.Since(w.startTime), placement, len(replication.GetPack()))
+	usesArchive := w.router.SelectArchive(w.getTime(), placement, len(replication.GetPack()))
 	w.mutex.Unlock()
 	if !usesArchive {
 		return false
@@ -123,7 +124,7 @@ func (w *Writer) storeInArchive(ctx context.Context, placement packcore.Placemen
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.router.RecordResult(time.Since(w.startTime), err) {
+	if w.router.RecordResult(w.getTime(), err) {
 		w.config.Logger.Warn("the archive fails; packs go to the replicas", "error", err)
 	}
 	return err == nil

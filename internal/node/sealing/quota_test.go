@@ -46,3 +46,17 @@ func TestEveryUnsealedBodyIsChargedAndStopsOnlyLargeClaims(t *testing.T) {
 		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
 	})
 }
+
+func TestSmallBodyIsChargedUnlessTheRegistryIsToBlame(t *testing.T) {
+	for reason, expected := range map[apierror.Reason]error{apierror.NoQuorum: nil, apierror.Superseded: errRefusalQuota} {
+		synctest.Test(t, func(t *testing.T) {
+			admission.NewGate(admission.Config{}).WrapProcedure("", false, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				ctx, quotas, small := request.Context(), newWriteQuotas(), createCandidate(1, maxSmallBodyBytes)
+				for range refusedBytesBurst / maxSmallBodyBytes {
+					quotas.chargeOutcome(ctx, small, Outcome{Err: apierror.New(reason, "injected"), WasProposed: true})
+				}
+				require.ErrorIs(t, quotas.checkClaim(ctx, small), expected)
+			})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
+		})
+	}
+}

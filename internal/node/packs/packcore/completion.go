@@ -46,7 +46,8 @@ func finishCompletions(completions []*pendingCompletion, err error) {
 
 // obstacle is how far a replica had got when a completion failed. Newly sealed packs do not change it.
 type obstacle struct {
-	appliedIndex  statemachine.CommitIndex
+	// lagIndex is the applied index if that was too low.
+	lagIndex      statemachine.CommitIndex
 	oldestMissing registry.PackNumber
 	slowJobCount  uint64
 }
@@ -54,8 +55,12 @@ type obstacle struct {
 // RequestCompletion calls done with nil once request is met, or with the first failure. The caller then repeats it.
 func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(error)) {
 	progress, err := c.config.State.GetProgress()
+	lagIndex := progress.AppliedIndex
+	if lagIndex >= request.CommitIndex {
+		lagIndex = 0
+	}
 	pending := &pendingCompletion{Completion: request, packCount: progress.PackCount, finish: func(err error) {
-		done(c.describeOutcome(callerID, min(progress.AppliedIndex, request.CommitIndex), err))
+		done(c.describeOutcome(callerID, lagIndex, err))
 	}}
 	switch {
 	case c.environment.IsRecovering(): // Its applied index says nothing about the caller's log.
@@ -82,14 +87,15 @@ func (c *Core) describeLag(cause error) error {
 	return cause
 }
 
-func (c *Core) describeOutcome(callerID uint64, appliedIndex statemachine.CommitIndex, failure error) error {
+func (c *Core) describeOutcome(callerID uint64, lagIndex statemachine.CommitIndex, failure error) error {
 	previous, hadObstacle := c.obstacles[callerID]
 	if delete(c.obstacles, callerID); failure == nil {
+		c.jobs.timeout = c.config.Timeout
 		return nil
 	}
 	reason := apierror.Recovering
 	if isBlocking(failure) {
-		c.obstacles[callerID] = obstacle{appliedIndex, c.copier.findOldestMissing(), c.jobs.slowCount}
+		c.obstacles[callerID] = obstacle{lagIndex, c.copier.findOldestMissing(), c.jobs.slowCount}
 		if hadObstacle && previous == c.obstacles[callerID] {
 			reason = BlockedReason
 		}

@@ -110,7 +110,7 @@ func New(config Config) *Core {
 		config: config, environment: config.Environment, failureLog: rate.Sometimes{Interval: failureLogInterval},
 		pendingPuts: map[common.Hash]int{}, peers: peerSet{}, obstacles: map[uint64]obstacle{},
 	}
-	c.jobs = jobSet{core: c, running: map[*job]struct{}{}}
+	c.jobs = jobSet{core: c, timeout: config.Timeout, running: map[*job]struct{}{}}
 	c.copier.core, c.verifier.core, c.upkeep.core = c, c, c
 	return c
 }

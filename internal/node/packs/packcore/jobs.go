@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+const maxTimeoutFactor = 16
+
 type job struct {
 	startTime  time.Duration
 	isPeerRead bool
@@ -14,7 +16,10 @@ type job struct {
 type jobSet struct {
 	core    *Core
 	running map[*job]struct{}
-	// hangErr is set while a job exceeds Config.Timeout, and readHangErr while that is a read for a peer.
+	// timeout is Config.Timeout, or more on a disk that has been slow since the last successful completion. Otherwise none would
+	// ever end there.
+	timeout time.Duration
+	// hangErr is set while a job exceeds timeout, and readHangErr while that is a read for a peer.
 	hangErr, readHangErr error
 	// slowCount counts the jobs that ended after that timeout, which tells a slow disk from a hung one.
 	slowCount uint64
@@ -27,7 +32,7 @@ func (s *jobSet) trackJob(started *job, work func() error, done func(error)) {
 	s.running[started] = struct{}{}
 	s.core.environment.StartJob(work, func(err error) {
 		if delete(s.running, started); s.isOverdue(started) {
-			s.slowCount++
+			s.slowCount, s.timeout = s.slowCount+1, min(2*s.timeout, maxTimeoutFactor*s.core.config.Timeout)
 			s.detectHang()
 		}
 		done(err)
@@ -35,7 +40,7 @@ func (s *jobSet) trackJob(started *job, work func() error, done func(error)) {
 }
 
 func (s *jobSet) isOverdue(running *job) bool {
-	return s.core.environment.Now()-running.startTime > s.core.config.Timeout
+	return s.core.environment.Now()-running.startTime > s.timeout
 }
 
 func (s *jobSet) detectHang() {
@@ -45,7 +50,7 @@ func (s *jobSet) detectHang() {
 			continue
 		}
 		if s.hangErr == nil {
-			s.hangErr = blockingError{fmt.Errorf("an operation on the packs of replica %d has not ended within %v", s.core.config.ID, s.core.config.Timeout)}
+			s.hangErr = blockingError{fmt.Errorf("an operation on the packs of replica %d has not ended within %v", s.core.config.ID, s.timeout)}
 		}
 		if running.isPeerRead {
 			s.readHangErr = s.hangErr
