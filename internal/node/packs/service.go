@@ -88,15 +88,14 @@ func NewService(config Config) *Service {
 		ID: config.Transport.ID(), Store: config.Store, State: config.State, Environment: environment{config.Host, s}, Timeout: config.Timeout, Logger: config.Logger,
 	})
 	for priority, method := range putMethods {
-		handlePut := func(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+		config.Transport.HandleMemberCall(method, func(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 			return nil, s.putPack(ctx, packstore.Priority(priority), request)
-		}
-		config.Transport.HandleMemberCall(method, handlePut)
+		})
 		config.Transport.HandleGatewayCall(method, func(ctx context.Context, gatewayID uint64, request []byte) ([]byte, error) {
 			if err := config.Host.CheckGateway(gatewayID); err != nil {
 				return nil, err
 			}
-			return handlePut(ctx, gatewayID, request)
+			return nil, s.putPack(ctx, packstore.Priority(priority), request)
 		})
 	}
 	config.Transport.HandleReadCall(methodGet, s.handleGet)

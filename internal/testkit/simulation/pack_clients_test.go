@@ -74,7 +74,7 @@ func (c *cluster) sendPack() {
 	}
 	if c.packs.bug == minorityWrite {
 		puts = puts[1:]
-		replication.RecordResult(nil)
+		_, _ = replication.RecordResult(nil)
 	}
 	for _, put := range puts {
 		// PrioritySpare would wait in real time.

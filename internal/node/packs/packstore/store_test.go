@@ -157,8 +157,8 @@ func (s *testStore) collectFrom(firstUnsealed int, markedIndex uint64) {
 	}
 }
 
-func (s *testStore) overwriteSegment(segment segmentNumber, offset int64, content []byte) {
-	file, err := s.disk.OpenReadWrite(s.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
+func (s *testStore) overwriteFirstSegment(offset int64, content []byte) {
+	file, err := s.disk.OpenReadWrite(s.getSegmentPath(1), vfs.WriteCategoryUnspecified)
 	require.NoError(s.t, err)
 	_, err = file.WriteAt(content, offset)
 	require.NoError(s.t, errors.Join(err, file.Close()))
@@ -210,7 +210,7 @@ func TestDamagedPackLowersTheCursorUntilItIsReplaced(t *testing.T) {
 			store := openStore(t)
 			store.putRange(0, 3, 1)
 			generation := store.markSealed(3)
-			store.overwriteSegment(1, testRecordBytes+offset, []byte("corrupt"))
+			store.overwriteFirstSegment(testRecordBytes+offset, []byte("corrupt"))
 			_, err := store.Read(makeName(1), Range{})
 			require.ErrorIs(t, err, errChecksum)
 			store.requireNotHeld(1, 2)
@@ -233,7 +233,7 @@ func TestOlderCopyReplacesADamagedOne(t *testing.T) {
 	store := openStore(t)
 	store.putRange(0, 1, 1)
 	store.putRange(0, 1, 1)
-	store.overwriteSegment(1, testRecordBytes+100, []byte("corrupt"))
+	store.overwriteFirstSegment(testRecordBytes+100, []byte("corrupt"))
 	store.requireHeld(0, 1)
 }
 
@@ -287,7 +287,7 @@ func TestPacksAfterACorruptHeaderAreOfferedButNotCounted(t *testing.T) {
 	forged = append(newRecordHeader(makeName(9), []byte{1}, 0).appendEncoding(forged), 1)
 	require.NoError(t, store.Put(PriorityClaim, Record{Name: makeName(2), Content: forged}))
 	store.putRange(3, 5, 1)
-	store.overwriteSegment(1, testRecordBytes+10, []byte("corrupt"))
+	store.overwriteFirstSegment(testRecordBytes+10, []byte("corrupt"))
 	store.reopenWithoutIndex()
 	store.indexSegments()
 	store.requireHeld(0, 1)
@@ -298,7 +298,7 @@ func TestPacksAfterACorruptHeaderAreOfferedButNotCounted(t *testing.T) {
 func TestScanFindsAHeaderAtAnyOffsetOfAChunkBoundary(t *testing.T) {
 	for shift := int64(0); shift <= recordHeaderBytes; shift += recordHeaderBytes / 4 {
 		store := openStore(t)
-		store.overwriteSegment(1, scanChunkBytes-shift, append(newRecordHeader(makeName(0), makePack(0), 0).appendEncoding(nil), makePack(0)...))
+		store.overwriteFirstSegment(scanChunkBytes-shift, append(newRecordHeader(makeName(0), makePack(0), 0).appendEncoding(nil), makePack(0)...))
 		store.indexSegments()
 		store.requireOffered(0, 1)
 	}
@@ -484,7 +484,7 @@ func TestOnlyIntactSegmentsWithMuchGarbageAreRewritten(t *testing.T) {
 		store := openStore(t)
 		store.putRange(0, recordsPerSegment, 1)
 		if test.damagedOffset >= 0 {
-			store.overwriteSegment(1, test.damagedOffset, []byte("corrupt"))
+			store.overwriteFirstSegment(test.damagedOffset, []byte("corrupt"))
 		}
 		store.collectFrom(test.sealedCount, 2)
 		require.Equal(t, test.isKept, slices.Contains(store.listSegments(), 1), "%+v", test)
