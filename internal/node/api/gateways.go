@@ -37,7 +37,9 @@ func (s *Server) handleGatewayStatus(context.Context, uint64, []byte) ([]byte, e
 		if checkpoint, ok := view.LatestCheckpoint(); ok {
 			status.Checkpoint = checkpoint.ToProto()
 		}
-		for _, member := range s.config.Replica.GetStatus().Membership.Members {
+		replicaStatus := s.config.Replica.GetStatus()
+		status.LeaderId = replicaStatus.LeaderID
+		for _, member := range replicaStatus.Membership.Members {
 			status.PeerAddresses[member.ID] = member.PeerAddress
 		}
 		return proto.Marshal(status)
@@ -52,9 +54,10 @@ func (s *Server) handleGatewayBatch(ctx context.Context, gatewayID uint64, reque
 		}
 		outcomes := make([]sealing.Outcome, len(candidates))
 		for i, candidate := range candidates {
-			candidate.Finish = func(outcome sealing.Outcome) { outcomes[i] = outcome }
+			if candidate.Finish = func(outcome sealing.Outcome) { outcomes[i] = outcome }; candidate.IsProposable() {
+				s.metrics.gatewayClaims.Inc()
+			}
 		}
-		s.metrics.gatewayClaims.Add(float64(len(candidates)))
 		s.commitCandidates(ctx, candidates)
 		return sealing.EncodeOutcomes(outcomes)
 	})

@@ -86,6 +86,15 @@ func TestBatchLeavesASilentReplica(t *testing.T) {
 	})
 }
 
+func TestLeaderGetsOnlyABatchThatEveryFollowerHasFailed(t *testing.T) {
+	replicas := &replicaSet{latest: &sealingpb.ReplicaStatus{LeaderId: 1}, ready: map[*upstream]struct{}{{id: 1}: {}, {id: 2, candidateCount: 100}: {}}}
+	for followerAttemptCount, expectedID := range []uint64{2, 1} {
+		selected, _, err := replicas.selectUpstream(1, map[uint64]int{2: followerAttemptCount})
+		require.NoError(t, err)
+		require.Equal(t, expectedID, selected.id)
+	}
+}
+
 func TestGatewayStopsInAnotherRegistryEpoch(t *testing.T) {
 	var failure error
 	cache := &headerCache{fail: func(err error) { failure = err }}

@@ -197,7 +197,7 @@ func (s *replicaSet) newRefusal() error {
 	return apierror.New(apierror.Unavailable, "no replica accepts claims from this gateway: %v", s.lastFailure)
 }
 
-// sendCandidates sends one batch to the ready replica that has failed it least often, and among those to the one with the
+// sendCandidates sends one batch to the ready replica that has failed it least often, and among those to the follower with the
 // fewest candidates in flight. It adds that replica to attemptCounts.
 func (s *replicaSet) sendCandidates(lane lanes.Lane, candidates []*sealing.Candidate, attemptCounts map[uint64]int) ([]sealing.Outcome, error) {
 	target, registryEpoch, err := s.selectUpstream(len(candidates), attemptCounts)
@@ -229,8 +229,14 @@ func (s *replicaSet) selectUpstream(candidateCount int, attemptCounts map[uint64
 	if len(s.ready) == 0 {
 		return nil, 0, s.newRefusal()
 	}
+	countLeader := func(target *upstream) int { // Its processors and its link bound the rate of the log.
+		if target.id == s.latest.GetLeaderId() {
+			return 1
+		}
+		return 0
+	}
 	selected := slices.MinFunc(slices.Collect(maps.Keys(s.ready)), func(left, right *upstream) int {
-		return cmp.Or(attemptCounts[left.id]-attemptCounts[right.id], left.candidateCount-right.candidateCount)
+		return cmp.Or(attemptCounts[left.id]-attemptCounts[right.id], countLeader(left)-countLeader(right), left.candidateCount-right.candidateCount)
 	})
 	selected.candidateCount += candidateCount
 	return selected, s.latest.GetRegistryEpoch(), nil

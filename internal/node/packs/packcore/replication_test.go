@@ -59,9 +59,11 @@ func TestOnlySustainedLoadGoesToTheArchive(t *testing.T) {
 	require.False(t, router.SelectArchive(0, evicting, 4*minWindowBytes), "a lone pack")
 	require.True(t, router.SelectArchive(rateWindow, evicting, minWindowBytes))
 	require.False(t, router.SelectArchive(2*rateWindow, Placement{}, minWindowBytes), "the operator has ended the eviction")
-	require.True(t, router.SelectArchive(3*rateWindow, evicting, minWindowBytes-1))
-	require.False(t, router.SelectArchive(4*rateWindow, evicting, minWindowBytes))
-	require.False(t, router.SelectArchive(6*rateWindow, evicting, 1), "after an idle window")
+	require.True(t, router.SelectArchive(3*rateWindow, evicting, minWindowBytes/4))
+	require.True(t, router.SelectArchive(4*rateWindow, evicting, minWindowBytes/4-1))
+	require.False(t, router.SelectArchive(5*rateWindow, evicting, minWindowBytes-1))
+	require.False(t, router.SelectArchive(6*rateWindow, evicting, minWindowBytes))
+	require.False(t, router.SelectArchive(8*rateWindow, evicting, 1), "after an idle window")
 }
 
 func TestRepeatedFailuresPauseTheArchive(t *testing.T) {

@@ -3,7 +3,7 @@ package packcore
 import "time"
 
 const (
-	// Packs go to the archive while the previous rateWindow had minWindowBytes, which is 4 MiB a second.
+	// Packs go to the archive from a rateWindow with minWindowBytes, which is 4 MiB a second, until one has less than a quarter of that.
 	rateWindow, minWindowBytes = 250 * time.Millisecond, 1 << 20
 	// After maxArchiveFailures in a row, the archive gets no pack for archivePause.
 	maxArchiveFailures, archivePause = 3, 5 * time.Second
@@ -14,21 +14,20 @@ const (
 type Router struct {
 	isAllowed bool
 	// window counts the rateWindows since time 0.
-	window                     int64
-	windowBytes, previousBytes int
-	failureCount               int
-	pauseEnd                   time.Duration
+	window       int64
+	windowBytes  int
+	isLoaded     bool
+	failureCount int
+	pauseEnd     time.Duration
 }
 
 // UsesArchive reports whether the next pack will probably go to the archive.
 func (r *Router) UsesArchive(now time.Duration) bool {
 	if window := int64(now / rateWindow); window != r.window {
-		if r.previousBytes = 0; window == r.window+1 {
-			r.previousBytes = r.windowBytes
-		}
+		r.isLoaded = window == r.window+1 && (r.windowBytes >= minWindowBytes || r.isLoaded && r.windowBytes >= minWindowBytes/4)
 		r.window, r.windowBytes = window, 0
 	}
-	return r.isAllowed && r.previousBytes >= minWindowBytes && now >= r.pauseEnd
+	return r.isAllowed && r.isLoaded && now >= r.pauseEnd
 }
 
 // SelectArchive reports whether a pack of byteCount goes to the archive. If so, RecordResult must follow.
