@@ -79,8 +79,6 @@ func requireNoQuarantine(t *testing.T, fs vfs.FS) {
 }
 
 func TestPowerLossAtAnyWriteLeavesTheClaimFilesConsistent(t *testing.T) {
-	// With this cache, Pebble flushes by itself, the buffers of the logs wrap, and the index merges its runs.
-	useSmallCache := func(config *registry.Config) { config.CacheBytes = 512 << 10 }
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -82,3 +82,18 @@ func TestSkipSettledStartsAtTheOldestOpenClaim(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, subscribeToSweep(t, state, &bcrv1.StreamSweepRequest{FromSequence: 1})())
 	require.Equal(t, []uint64{2}, subscribeToSweep(t, state, &bcrv1.StreamSweepRequest{FromSequence: 1, SkipSettled: true})())
 }
+
+func TestPartialSweepBatchDoesNotPassTheEntryThatItSplits(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(1)
+	var indexes []registry.CommitIndex
+	for range 2 {
+		seals := []*registry.Seal{state.BuildSeal(state.NewClaim(0, 0)), state.BuildSeal(state.NewClaim(0, 0))}
+		indexes = append(indexes, state.MustApply(state.EncodeSeals(seals...)).CommitIndex)
+	}
+	for endSequence, expected := range map[registry.Sequence]registry.CommitIndex{2: indexes[0] - 1, 3: indexes[0], 4: indexes[0], 5: indexes[1]} {
+		batch, err := newSweepFeed(state.Store, false).readBatch(state.View(), 1, endSequence)
+		require.NoError(t, err)
+		require.Equal(t, expected, batch.commitIndex, "before sequence %d", endSequence)
+	}
+}
