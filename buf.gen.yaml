@@ -14,4 +14,10 @@ plugins:
   - local: [go, tool, protoc-gen-go-vtproto]
     out: .
     opt: [module=github.com/wuyan-lending/bcr, features=unmarshal_unsafe+marshal+size]
-    types: [bcr.internal.registry.v1.Seal, bcr.internal.registry.v1.SealBatch, bcr.internal.registry.v1.ProvenEvents]
+    types:
+      - bcr.internal.registry.v1.AddressRow
+      - bcr.internal.registry.v1.Outcome
+      - bcr.internal.registry.v1.Pack
+      - bcr.internal.registry.v1.ProvenEvents
+      - bcr.internal.registry.v1.Seal
+      - bcr.internal.registry.v1.SealBatch

@@ -58,8 +58,8 @@ func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) err
 	switch {
 	case t.settings.archive == nil || verified.GetArchiveIndex() != t.settings.archive.GetUrlIndex():
 		return apierror.New(apierror.FailedPrecondition, "the archive of commit index %d is not the current one", verified.GetArchiveIndex())
-	case number > t.packCount:
-		return apierror.New(apierror.FailedPrecondition, "pack %d does not exist; the pack count is %d", number, t.packCount)
+	case number > t.GetPackCount():
+		return apierror.New(apierror.FailedPrecondition, "pack %d does not exist; the pack count is %d", number, t.GetPackCount())
 	case number > t.settings.archivedThroughPack:
 		edited := t.editSettings()
 		edited.archivedThroughPack, edited.hasArchivedPack = number, true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -49,7 +50,7 @@ func (v *View) GetBody(sequence Sequence) (Body, error) {
 		}
 		body.Pack = packs[0]
 	} else if body.MemberCount > 0 && !body.External {
-		body.Inline, err = v.getLoggedValue(inlineBodyTable, sequence)
+		body.Inline, err = v.getClaimValue(claimlog.InlineBodies, sequence)
 	}
 	return body, err
 }

@@ -1,20 +1,25 @@
 package registry
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"sort"
 
-const (
-	maxCachedBalances = 1 << 18
-	// outcomeGenerationSize keeps at least the last 1.6 s of ids at 10,000 claims a second.
-	outcomeGenerationSize = 1 << 14
+	"github.com/ethereum/go-ethereum/common"
 )
 
-// writerCache spares apply its two random reads per claim. It changes only the cost of an entry, never its result.
+const (
+	// outcomeGenerationSize keeps at least the last 1.6 s of transfers and refusals at 10,000 a second.
+	outcomeGenerationSize = 1 << 14
+	// The marks of a writerCache reach back further than the index of the claims keeps entries in memory.
+	claimsPerSequenceMark, maxSequenceMarkCount = 1024, 1024
+)
+
+// writerCache lets apply decide without a disk that an id is new. It changes only the cost of an entry, never its result.
 // It is valid for one database, whose writer owns it.
 type writerCache struct {
-	// balances holds committed values.
-	balances map[common.Address]funds
-	// Together the generations hold every id that got its outcome after previous.afterIndex.
+	// Together the generations hold every id that got a key in outcomeTable after previous.afterIndex.
 	previous, current outcomeGeneration
+	// marks ascends.
+	marks []sequenceMark
 }
 
 // outcomeGeneration is a set of ids, truncated to 8 bytes, that got their outcome after afterIndex.
@@ -23,20 +28,34 @@ type outcomeGeneration struct {
 	ids        map[uint64]bool
 }
 
-// newWriterCache returns an empty cache for the state at commitIndex.
-func newWriterCache(commitIndex CommitIndex) *writerCache {
+// sequenceMark is the claim count at a commit index.
+type sequenceMark struct {
+	commitIndex  CommitIndex
+	lastSequence Sequence
+}
+
+// newWriterCache returns an empty cache for the state with initial.
+func newWriterCache(initial *counters) *writerCache {
 	return &writerCache{
-		balances: make(map[common.Address]funds),
-		previous: outcomeGeneration{afterIndex: commitIndex},
-		current:  outcomeGeneration{afterIndex: commitIndex, ids: make(map[uint64]bool)},
+		previous: outcomeGeneration{afterIndex: initial.CommitIndex},
+		current:  outcomeGeneration{afterIndex: initial.CommitIndex, ids: make(map[uint64]bool)},
+		marks:    []sequenceMark{{initial.CommitIndex, initial.LastSequence}},
 	}
 }
 
-func (c *writerCache) putBalance(account common.Address, balance funds) {
-	if len(c.balances) >= maxCachedBalances {
-		clear(c.balances)
+func (c *writerCache) recordCommit(committed *counters) {
+	if committed.LastSequence >= c.marks[len(c.marks)-1].lastSequence+claimsPerSequenceMark {
+		c.marks = append(c.marks[max(len(c.marks)-maxSequenceMarkCount, 0):], sequenceMark{committed.CommitIndex, committed.LastSequence})
 	}
-	c.balances[account] = balance
+}
+
+// getFirstSequenceAfter returns a sequence that no claim sealed after commitIndex precedes.
+func (c *writerCache) getFirstSequenceAfter(commitIndex CommitIndex) Sequence {
+	count := sort.Search(len(c.marks), func(i int) bool { return c.marks[i].commitIndex > commitIndex })
+	if count == 0 {
+		return 1
+	}
+	return c.marks[count-1].lastSequence + 1
 }
 
 // addOutcome records that id got its outcome at commitIndex.

@@ -10,7 +10,7 @@ import (
 func TestCacheNeverReportsAStoredOutcomeAbsent(t *testing.T) {
 	makeID := func(commitIndex uint64) common.Hash { return common.Hash(appendNumbers(nil, commitIndex, 0, 0, 0)) }
 	const lastIndex = 3*outcomeGenerationSize + 10
-	cache := newWriterCache(0)
+	cache := newWriterCache(&counters{})
 	for index := uint64(1); index <= lastIndex; index++ {
 		require.True(t, cache.isOutcomeAbsent(makeID(index), CommitIndex(index-min(index, outcomeGenerationSize))))
 		cache.addOutcome(makeID(index), CommitIndex(index))

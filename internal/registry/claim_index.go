@@ -1,84 +1,51 @@
 package registry
 
 import (
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/hashindex"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
-// Anyone can choose a subject with a given hash, but not an id. The lowest bit keeps the two apart, so that no number of
-// claims slows the lookup of an id.
-func hashID(id common.Hash) uint64 { return xxhash.Sum64(id[:]) &^ 1 }
-
-func hashAddress(address common.Address) uint64 { return xxhash.Sum64(address[:]) | 1 }
-
-// indexClaim lists the next claim under its id, its account and its subject.
-func (f *claimFiles) indexClaim(sequence Sequence, record *registrypb.Claim) error {
-	keys := append(make([]uint64, 0, 3), hashID(getID(record)), hashAddress(getAccount(record)))
-	if subject := getSubject(record); subject != nil {
-		keys = slices.Compact(append(keys, hashAddress(*subject)))
-	}
-	return f.index.Add(uint64(sequence), keys...)
-}
-
-// putAddressKeys writes the keys by which rules versions 0 to 2 list a claim under its account and its subject.
-func (t *transaction) putAddressKeys(sealed storedClaim) {
-	account := getAccount(sealed.record)
-	t.putBytes(claimSection.appendKey(nil, account, uint64(sealed.sequence)), nil)
-	if subject := getSubject(sealed.record); subject != nil && *subject != account {
-		t.putBytes(claimSection.appendKey(nil, *subject, uint64(sealed.sequence)), nil)
-	}
-}
-
-// findIndexedClaim returns the result of the seal of the claim id, or a zero Result if the index lacks that claim.
-func (r *reader) findIndexedClaim(id common.Hash) (Result, error) {
-	query := hashindex.Query{Key: hashID(id), LastSequence: uint64(r.counters.LastSequence), IsDescending: true, MaxCount: 1}
+// findLastIndexedClaim returns the last claim from first on that the index lists under key, and that isMatch selects. The
+// sequence is 0 if there is none.
+func (r *reader) findLastIndexedClaim(key uint64, first Sequence, isMatch func(*registrypb.Claim) bool) (storedClaim, error) {
+	query := hashindex.Query{Key: key, FirstSequence: uint64(first), LastSequence: uint64(r.counters.LastSequence), IsDescending: true, MaxCount: 1}
 	for {
-		candidates, err := r.database.index.ListSequences(query)
+		candidates, err := r.database.claims.Index.ListSequences(query)
 		if len(candidates) == 0 || err != nil {
-			return Result{}, r.database.recordFailure(err)
+			return storedClaim{}, r.database.recordFailure(err)
 		}
-		sequence := Sequence(candidates[0])
-		record, err := r.getRecord(sequence)
+		record, err := r.getRecord(Sequence(candidates[0]))
 		if err != nil {
-			return Result{}, err
+			return storedClaim{}, err
 		}
-		if getID(record) == id {
-			return Result{CommitIndex: getSealIndex(record), Sequence: sequence}, nil
+		if isMatch(record) {
+			return storedClaim{sequence: Sequence(candidates[0]), record: record}, nil
 		}
 		query.LastSequence = candidates[0] - 1
 	}
 }
 
+// findSealResult returns the result of the seal of the claim id, or a zero Result unless that claim has a sequence from first on.
+func (r *reader) findSealResult(id common.Hash, first Sequence) (Result, error) {
+	found, err := r.findLastIndexedClaim(claimlog.HashID(id), first, func(record *registrypb.Claim) bool { return getID(record) == id })
+	return Result{CommitIndex: getSealIndex(found.record), Sequence: found.sequence}, err
+}
+
 // listAddressClaims returns the first maxCount claims of candidates whose account or subject is address, in ascending
 // or descending order. It can include claims of another address with the same hash, so the caller checks the records.
 func (r *reader) listAddressClaims(address common.Address, candidates sequenceRange, isDescending bool, maxCount int) ([]Sequence, error) {
-	first, last := uint64(candidates.first), uint64(min(candidates.last, r.counters.LastSequence))
-	indexed, err := r.database.index.ListSequences(hashindex.Query{
-		Key: hashAddress(address), FirstSequence: first, LastSequence: last, IsDescending: isDescending, MaxCount: maxCount,
+	indexed, err := r.database.claims.Index.ListSequences(hashindex.Query{
+		Key: claimlog.HashAddress(address), FirstSequence: uint64(candidates.first), LastSequence: uint64(min(candidates.last, r.counters.LastSequence)),
+		IsDescending: isDescending, MaxCount: maxCount,
 	})
-	if err != nil {
-		return nil, r.database.recordFailure(err)
+	sequences := make([]Sequence, len(indexed))
+	for i, sequence := range indexed {
+		sequences[i] = Sequence(sequence)
 	}
-	var sequences []Sequence
-	if last = min(last, uint64(r.database.baseSequence)); max(first, 1) <= last {
-		lower, upper := claimSection.appendKey(nil, address, first), claimSection.appendKey(nil, address, last+1)
-		err = r.scanInOrder(lower, upper, isDescending, func(key, _ []byte) (bool, error) {
-			sequences = append(sequences, Sequence(readNumber(key[walletHeaderSize:], 0)))
-			return len(sequences) < maxCount, nil
-		})
-	}
-	for _, sequence := range indexed {
-		sequences = append(sequences, Sequence(sequence))
-	}
-	if slices.Sort(sequences); isDescending {
-		slices.Reverse(sequences)
-	}
-	return sequences[:min(len(sequences), maxCount)], err
+	return sequences, r.database.recordFailure(err)
 }
 
 // scanAddressClaims calls visit for each claim that listAddressClaims returns, until it returns false or an error.

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -90,7 +91,7 @@ func addSaturating[T ~uint64](value T, increment uint64) T {
 // creation. One goroutine owns it, and must close it.
 type claimLoader struct {
 	*reader
-	records, settlements, windowStarts, seriesClaims tableCursor
+	settlements, windowStarts, seriesClaims tableCursor
 	// readRecords is the result of the last read of the claim log, which began at firstReadSequence.
 	readRecords       [][]byte
 	firstReadSequence Sequence
@@ -101,7 +102,6 @@ type claimLoader struct {
 func (r *reader) newClaimLoader() *claimLoader {
 	return &claimLoader{
 		reader:       r,
-		records:      tableCursor{reader: r, table: claimTable},
 		settlements:  tableCursor{reader: r, table: settlementTable},
 		windowStarts: tableCursor{reader: r, table: windowStartTable},
 		seriesClaims: tableCursor{reader: r, table: seriesClaimTable},
@@ -109,7 +109,6 @@ func (r *reader) newClaimLoader() *claimLoader {
 }
 
 func (l *claimLoader) closeCursors() {
-	l.records.closeIterator()
 	l.settlements.closeIterator()
 	l.windowStarts.closeIterator()
 	l.seriesClaims.closeIterator()
@@ -117,15 +116,12 @@ func (l *claimLoader) closeCursors() {
 
 // readEncodedRecord reads further ahead for as long as the sequences are consecutive.
 func (l *claimLoader) readEncodedRecord(sequence Sequence) ([]byte, error) {
-	if sequence > 0 && sequence <= l.database.baseSequence {
-		return l.records.getBytes(uint64(sequence))
-	}
 	if offset, readCount := sequence-l.firstReadSequence, len(l.readRecords); offset >= Sequence(readCount) {
 		maxCount := 1
 		if offset == Sequence(readCount) {
 			maxCount = min(2*readCount+1, maxValuesPerRead)
 		}
-		records, err := l.readLoggedValues(claimTable, sequence, maxCount)
+		records, err := l.readClaimValues(claimlog.Records, sequence, maxCount)
 		if err != nil {
 			return nil, err
 		}
@@ -209,10 +205,10 @@ func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(seq
 
 // GetPositions returns the member positions of the claim with sequence.
 func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
-	return r.getLoggedValue(positionsTable, sequence)
+	return r.getClaimValue(claimlog.Positions, sequence)
 }
 
 // GetMemberKinds returns the Seal.MemberKinds of the claim with sequence, or nil if a rules version below 5 sealed it.
 func (r *reader) GetMemberKinds(sequence Sequence) ([]byte, error) {
-	return r.getBytes(memberKindsTable.makeKey(uint64(sequence)))
+	return r.getClaimValue(claimlog.MemberKinds, sequence)
 }

@@ -21,6 +21,9 @@ const (
 
 // writeGenesis writes the state at commit index 0 into the empty db.
 func (s *Store) writeGenesis(db *database) error {
+	if err := db.openAddressTable(); err != nil {
+		return err
+	}
 	initial := s.config.Genesis
 	txn := beginTransaction(db, state{counters: counters{QueueHead: emptyQueueHead}, settings: &settings{}})
 	defer txn.releaseBuffer()
@@ -60,8 +63,8 @@ func (s *Store) writeGenesis(db *database) error {
 }
 
 // BeginEpoch durably converts a state that was restored from a backup into the first state of a new cluster. The
-// commit index stays. Watermarks return to 0, and the window of every open claim starts again. With shouldFreeze, the
-// epoch begins frozen.
+// commit index stays. Watermarks return to 0, and the window of every open claim starts again. The backup had every
+// pack, so the state no longer has an archive. With shouldFreeze, the epoch begins frozen.
 func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
 	defer txn.releaseBuffer()
@@ -72,6 +75,7 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	edited.epoch, edited.frozen = epoch, edited.frozen || shouldFreeze
 	edited.watermarks, edited.seriesWatermarks = make([]uint64, len(edited.watermarks)), nil
 	edited.awaitsCheckpoint = true
+	edited.archive, edited.archivedThroughPack, edited.hasArchivedPack, edited.restoredPackCount = nil, 0, false, txn.GetPackCount()
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs
 	txn.resetQueue()

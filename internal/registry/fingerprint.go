@@ -16,6 +16,9 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
+// genesisMarkerName holds the Fingerprint of the initial state.
+const genesisMarkerName = "genesis"
+
 // Fingerprint identifies the fields of a genesis file on which all replicas must agree, as name=value pairs with commas
 // between them. It leaves out the fields that a rotation or a restore changes. It is stored, so its hashes are a format.
 type Fingerprint string
@@ -76,7 +79,7 @@ func (f Fingerprint) CheckPeer(peerFingerprint []byte) error {
 func (s *Store) checkGenesis(original Fingerprint) error {
 	if names := original.listDifferences(hashInitialState(s.config.Genesis) + formatChainField(s.config.Genesis)); len(names) > 0 {
 		return apierror.New(apierror.WrongRegistry, "the genesis file differs in %s from the one that created the state in %s: "+
-			"restore the file, and change a running registry with the operator's commands", strings.Join(names, ", "), s.directory.path)
+			"restore the file, and change a running registry with the operator's commands", strings.Join(names, ", "), s.directory.Path)
 	}
 	return nil
 }
@@ -84,18 +87,18 @@ func (s *Store) checkGenesis(original Fingerprint) error {
 // openWithGenesis opens the current generation, unless another genesis created it. The fingerprint is kept outside the
 // generations, so that it also guards the replay that replaces a corrupt one.
 func (s *Store) openWithGenesis() error {
-	stored, err := s.directory.readMarker(genesisMarkerName)
+	stored, err := s.directory.ReadMarker(genesisMarkerName)
 	if err != nil {
 		return err
 	}
-	current, err := s.directory.readCurrent()
+	current, err := s.directory.ReadCurrent()
 	switch {
 	case err != nil:
 	case stored != "":
 		if err = s.checkGenesis(Fingerprint(stored)); err == nil && Fingerprint(stored) != ComputeFingerprint(s.config.Genesis) {
 			err = s.storeFingerprint()
 		}
-	case current == 0:
+	case current.Number == 0:
 		err = s.storeFingerprint()
 	default:
 		return s.openWithoutFingerprint()
@@ -107,7 +110,7 @@ func (s *Store) openWithGenesis() error {
 }
 
 func (s *Store) storeFingerprint() error {
-	return s.directory.moveMarker(genesisMarkerName, string(ComputeFingerprint(s.config.Genesis)))
+	return s.directory.MoveMarker(genesisMarkerName, string(ComputeFingerprint(s.config.Genesis)))
 }
 
 // openWithoutFingerprint opens a state that is of v0.2.0 or earlier, or has lost its marker, and compares the genesis with what

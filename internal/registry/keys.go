@@ -4,55 +4,65 @@ import (
 	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/wuyan-lending/bcr/internal/registry/addresstable"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 )
 
 // table is the first byte of a key. Numbers in keys are big-endian uint64 values, so a table that is keyed by
-// sequence or commit index grows only at its end and is rarely rewritten by compactions. The keys of
-// loggedTables appear in snapshots and in the state hash, but their values are stored outside Pebble.
+// sequence or commit index grows only at its end and is rarely rewritten by compactions.
+//
+// Snapshots and the state hash have the pairs of every table before firstLocalTable. Pebble stores them, except that package
+// claimlog stores loggedTables, and that package addresstable keeps the recent changes of addressTable apart.
 type table byte
 
 const (
-	appliedTable     table = 'A' // () -> statemachine.Applied
-	countersTable    table = 'C' // () -> counters
-	signerTable      table = 'G' // hash of the genesis signers, sequence -> SignerChange
-	settingsTable    table = 'S' // () -> Settings
-	seriesTable      table = 'T' // series id -> Series
-	migrationTable   table = 'W' // () -> the last sequence that migrateSpans has passed
-	statusCountTable table = 'U' // shift, index of a bucket -> bucketCounts
-	balanceTable     table = 'a' // account -> Balance
-	inlineBodyTable  table = 'b' // sequence -> body
-	claimTable       table = 'c' // sequence -> Claim
-	deadlineTable    table = 'd' // due clock, first sequence -> deadline, last sequence unless it is the first
-	eventTable       table = 'e' // commit index, chunk unless it is 0 -> ProvenEvents
-	feedTable        table = 'f' // commit index, last ordinal -> FeedRecord
-	filterTable      table = 'g' // filter id -> encoded filter
-	filterIDTable    table = 'h' // filter hash -> filter id
-	checkpointTable  table = 'k' // attestor epoch, height -> see encodeCheckpoint
-	evidenceTable    table = 'l' // sequence, height, log index -> ()
-	seriesClaimTable table = 'n' // series id, through height -> sequence as a varint, for each claim in a Run
-	backfillTable    table = 'o' // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
-	packTable        table = 'j' // pack number -> Pack
-	memberKindsTable table = 'm' // sequence -> Seal.MemberKinds
-	positionsTable   table = 'p' // sequence -> claim.Positions
-	conditionTable   table = 'q' // account, filter hash, subject -> sequence of the last conditional seal
-	rotationTable    table = 'r' // attestor epoch -> Rotation
-	settlementTable  table = 's' // last sequence, first sequence unless it is the last -> Settlement
-	windowStartTable table = 't' // last sequence whose window a tick started -> start clock
-	outcomeTable     table = 'v' // id -> Outcome, except for the claims that rules version 3 seals
-	walletTable      table = 'w' // address, walletSection, ...
+	appliedTable     table = 'A'                     // () -> statemachine.Applied
+	countersTable    table = 'C'                     // () -> counters
+	signerTable      table = 'G'                     // hash of the genesis signers, sequence -> SignerChange
+	settingsTable    table = 'S'                     // () -> Settings
+	seriesTable      table = 'T'                     // series id -> Series
+	statusCountTable table = 'U'                     // shift, index of a bucket -> bucketCounts
+	addressTable     table = addresstable.BasePrefix // 'a': address -> AddressRow
+	inlineBodyTable  table = 'b'                     // sequence -> body, for claims of rules versions 0 to 4
+	claimTable       table = 'c'                     // sequence -> Claim
+	deadlineTable    table = 'd'                     // due clock, first sequence -> deadline, last sequence unless it is the first
+	eventTable       table = 'e'                     // commit index, chunk unless it is 0 -> ProvenEvents
+	feedTable        table = 'f'                     // commit index, last ordinal -> FeedRecord
+	filterTable      table = 'g'                     // filter id -> encoded filter
+	filterIDTable    table = 'h'                     // filter hash -> filter id
+	packTable        table = 'j'                     // pack number -> Pack
+	checkpointTable  table = 'k'                     // attestor epoch, height -> see encodeCheckpoint
+	evidenceTable    table = 'l'                     // sequence, height, log index -> ()
+	memberKindsTable table = 'm'                     // sequence -> Seal.MemberKinds
+	seriesClaimTable table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
+	backfillTable    table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
+	positionsTable   table = 'p'                     // sequence -> claim.Positions
+	conditionTable   table = 'q'                     // account, filter hash, subject -> sequence of the last conditional seal of rules version 4
+	rotationTable    table = 'r'                     // attestor epoch -> Rotation
+	settlementTable  table = 's'                     // last sequence, first sequence unless it is the last -> Settlement
+	windowStartTable table = 't'                     // last sequence whose window a tick started -> start clock
+	walletNodeTable  table = 'u'                     // sequence -> see package walletrecord
+	outcomeTable     table = 'v'                     // id -> Outcome, for transfers and refused claims
+	walletTable      table = 'w'                     // address, walletSection, ...
+
+	// The local tables differ between replicas.
+	firstLocalTable          = extentsTable
+	extentsTable       table = 'y' // () -> claimlog.Extents
+	addressChangeTable table = addresstable.ChangeLogPrefix
 )
 
-// walletSection follows the address in a key of walletTable. A verdict reads the sections in this order.
+// loggedTables has the table of each log. They ascend.
+var loggedTables = [claimlog.KindCount]table{
+	claimlog.InlineBodies: inlineBodyTable, claimlog.Records: claimTable, claimlog.Packs: packTable,
+	claimlog.MemberKinds: memberKindsTable, claimlog.Positions: positionsTable, claimlog.WalletNodes: walletNodeTable,
+}
+
+// walletSection follows the address in a key of walletTable.
 type walletSection byte
 
 const (
-	matchSection      walletSection = iota + 1 // see makeMatchKey
-	legacySpanSection                          // see makeLegacySpanKey
-	claimSection                               // sequence -> (), for the claims that rules versions 0 to 2 sealed
-	legacyOpenSection                          // likewise, for the open claims that rules versions 0 and 1 sealed
-	recordSection                              // () -> the largest groups of spans
-	spanSection                                // sequence -> span
-	childrenSection                            // claim count and last sequence of a group of groups -> its children
+	matchSection walletSection = iota + 1 // see makeMatchKey
+	lossSection                           // sequence -> (), for each claim on the wallet that is refuted, void or disproved
 )
 
 const (
@@ -102,7 +112,7 @@ func splitKey(key []byte) int {
 }
 
 var fileBoundaries = []table{
-	inlineBodyTable, claimTable, deadlineTable, eventTable, feedTable, filterTable, positionsTable, settlementTable, windowStartTable, outcomeTable, walletTable,
+	addressTable, deadlineTable, eventTable, feedTable, filterTable, settlementTable, windowStartTable, outcomeTable, walletTable, extentsTable, addressChangeTable,
 }
 
 // findFileBoundary returns the key before which a file that begins at startKey must end, or nil. A file that

@@ -95,7 +95,9 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	if target.isCoverage() {
-		t.removeSpan(target, StageFinal)
+		if err := t.recordCoverageLoss(target); err != nil {
+			return err
+		}
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -84,25 +85,31 @@ func (t *transaction) registerPack(pack *pendingPack, sequence Sequence) PackNum
 	if stored.GetIsArchived() && !t.settings.hasArchivedPack {
 		t.editSettings().hasArchivedPack = true
 	}
-	t.packCount++
-	pack.number = t.packCount
-	t.putMessage(packTable.makeKey(uint64(pack.number)), stored)
+	pack.number = t.GetPackCount() + 1
+	t.appendValue(claimlog.Packs, uint64(pack.number), registrypb.AppendEncoded(nil, stored))
 	return pack.number
 }
 
 // GetPackCount returns the number of the newest pack.
-func (v *View) GetPackCount() PackNumber { return v.packCount }
+func (s *state) GetPackCount() PackNumber { return PackNumber(s.extents[claimlog.Packs].Last) }
 
 // ListPacks returns up to maxCount packs that follow the one with afterNumber.
 func (v *View) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ error) {
-	for number := afterNumber + 1; number <= v.packCount && len(packs) < maxCount; number++ {
+	var values [][]byte
+	for number := afterNumber + 1; number <= v.GetPackCount() && len(packs) < maxCount; number, values = number+1, values[1:] {
+		if len(values) == 0 {
+			var err error
+			if values, err = v.readValues(claimlog.Packs, uint64(number), min(maxCount-len(packs), maxValuesPerRead)); err != nil {
+				return nil, err
+			}
+		}
 		var stored registrypb.Pack
-		if err := v.requireMessage(packTable.makeKey(uint64(number)), &stored); err != nil {
-			return nil, err
+		if stored.UnmarshalVTUnsafe(values[0]) != nil || len(stored.GetName()) != common.HashLength {
+			return nil, v.database.recordCorruption("pack %d is missing or malformed", number)
 		}
 		packs = append(packs, Pack{
-			Number: number, Name: common.BytesToHash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),
-			IsArchived: stored.GetIsArchived(), MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
+			Number: number, Name: common.Hash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),
+			IsArchived: stored.GetIsArchived() && number > v.settings.restoredPackCount, MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
 		})
 	}
 	return packs, nil

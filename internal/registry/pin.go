@@ -51,7 +51,7 @@ func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 		return ctx.Err()
 	})
 	if err == nil {
-		if err = v.database.index.VerifyFiles(ctx); ctx.Err() == nil {
+		if err = v.database.claims.Index.VerifyFiles(ctx); ctx.Err() == nil {
 			err = v.database.recordFailure(err)
 		}
 	}

@@ -67,6 +67,9 @@ func (v *View) ListEventPositions(
 
 // listMatches returns, for each event of ListProvenEvents, its inverted position followed by the value of its match.
 func (v *View) listMatches(wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int) (matches [][]byte, _ error) {
+	if row, err := v.getRow(wallet); err != nil || !query.mayMatchRow(&row) {
+		return nil, err
+	}
 	header := matchSection.appendKey(nil, wallet)
 	iterator, err := v.tables.NewIter(&pebble.IterOptions{LowerBound: header, UpperBound: (matchSection + 1).appendKey(nil, wallet)})
 	if err != nil {

@@ -131,7 +131,7 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 		if subject := seal.Claim.Subject; subject != nil && *subject == seal.Claim.Account {
 			message.IsSubjectAccount, message.Claim.Subject = true, nil
 		}
-		batch.Seals[i] = appendGenerated(nil, message)
+		batch.Seals[i] = registrypb.AppendEncoded(nil, message)
 	}
 	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
 }

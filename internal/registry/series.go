@@ -7,6 +7,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -97,10 +98,10 @@ func (t *transaction) applyRetireSeries(name string) error {
 
 // retractCoverage opens a gap in a series. Verdicts may rely on a retired one, so that one then accepts claims for what it has lost.
 func (t *transaction) retractCoverage(series *registrypb.Series, gap claim.Range) {
-	if runs := listRuns(series); t.followsRules(4) && series.GetRetired() && !acceptsRepairs(series) && len(runs) > 0 {
-		series.LastRetiredRun = encodeRun(runs[len(runs)-1])
+	if runs := seriesruns.ListRuns(series); t.followsRules(4) && series.GetRetired() && !seriesruns.AcceptsRepairs(series) && len(runs) > 0 {
+		series.LastRetiredRun = seriesruns.EncodeRun(runs[len(runs)-1])
 	}
-	openGap(series, gap)
+	seriesruns.OpenGap(series, gap)
 }
 
 func (t *transaction) applyDesignatedAccounts(message *bcrv1.DesignatedAccounts) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
 
 // This file keeps the runs of each series and seriesClaimTable in step with the status of its claims.
@@ -52,7 +53,7 @@ func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (st
 func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	record := sealed.record
 	series := t.editSeries(record.GetSeriesId())
-	insertRun(series, seriesRun{Range: sealed.getRange(), finalEnd: sealed.getRange().From})
+	seriesruns.InsertRun(series, seriesruns.Run{Range: sealed.getRange(), FinalEnd: sealed.getRange().From})
 	t.putBytes(encodeSeriesClaim(sealed))
 	if record.GetThroughHeight() < record.GetCheckpointHeight() {
 		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
@@ -86,7 +87,7 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 				return nil, err
 			}
 			finalized = append(finalized, uint64(next.sequence))
-			markFinal(t.editSeries(series.GetId()), next.getRange())
+			seriesruns.MarkFinal(t.editSeries(series.GetId()), next.getRange())
 		}
 	}
 	t.counters.HasBacklog = t.counters.HasBacklog || len(finalized) == baseSettledPerTick
@@ -96,8 +97,8 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 // listDueClaims returns up to maxCount open claims of series that can become final, each with that settlement. The open
 // claims of a run are in seal order and have equal windows, so they become due in order.
 func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (due []storedClaim, _ error) {
-	for _, run := range listRuns(series) {
-		for position := run.finalEnd; position.IsBefore(run.End) && len(due) < maxCount; {
+	for _, run := range seriesruns.ListRuns(series) {
+		for position := run.FinalEnd; position.IsBefore(run.End) && len(due) < maxCount; {
 			next, err := l.loadSeriesClaim(series.GetId(), position)
 			if err != nil {
 				return nil, err
@@ -140,7 +141,7 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 // truncateSeries removes every claim and skipped block of series that reaches height.
 func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Series, height uint64) error {
 	from := claim.Bound{Height: height}
-	runIndex := findRun(series, from)
+	runIndex := seriesruns.FindRun(series, from)
 	if runIndex == len(series.GetRuns()) {
 		return nil
 	}
@@ -151,7 +152,7 @@ func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Ser
 		}
 		from = first.getRange().From
 	}
-	t.deleteRange(makeSeriesSeekKey(series.GetId(), from), makeSeriesClaimKey(series.GetId(), endOfLedger))
-	t.retractCoverage(t.editSeries(series.GetId()), claim.Range{From: from, End: endOfLedger})
+	t.deleteRange(makeSeriesSeekKey(series.GetId(), from), makeSeriesClaimKey(series.GetId(), seriesruns.EndOfLedger))
+	t.retractCoverage(t.editSeries(series.GetId()), claim.Range{From: from, End: seriesruns.EndOfLedger})
 	return nil
 }

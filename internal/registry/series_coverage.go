@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -93,14 +94,14 @@ type seriesSegment struct {
 
 // listSegments returns the final, swept and open parts of each run of series, in ascending order.
 func (l *claimLoader) listSegments(series *registrypb.Series) (segments []seriesSegment, _ error) {
-	for _, run := range listRuns(series) {
+	for _, run := range seriesruns.ListRuns(series) {
 		sweptEnd, err := l.searchOpenClaims(series.GetId(), run, l.isSwept)
 		if err != nil {
 			return nil, err
 		}
 		from := run.From
-		for i, end := range []claim.Bound{run.finalEnd, sweptEnd, run.End} {
-			if from != end && !run.isSkipped {
+		for i, end := range []claim.Bound{run.FinalEnd, sweptEnd, run.End} {
+			if from != end && !run.IsSkipped {
 				segments = append(segments, seriesSegment{claim.Range{From: from, End: end}, StageFinal - Stage(i)})
 			}
 			from = end
@@ -155,8 +156,8 @@ func getLastPosition(end claim.Bound) claim.Bound {
 
 // searchOpenClaims returns the end of the prefix of the open claims of run for which isInPrefix holds. Usually few claims
 // follow the prefix, so the search is exponential from the end before it is binary. Within one block it is linear.
-func (l *claimLoader) searchOpenClaims(seriesID uint64, run seriesRun, isInPrefix func(storedClaim) (bool, error)) (claim.Bound, error) {
-	low, high := run.finalEnd, run.End
+func (l *claimLoader) searchOpenClaims(seriesID uint64, run seriesruns.Run, isInPrefix func(storedClaim) (bool, error)) (claim.Bound, error) {
+	low, high := run.FinalEnd, run.End
 	for low.IsBefore(high) {
 		position := getLastPosition(high)
 		if distance := min(run.End.Height-high.Height, (position.Height+1-low.Height)/2); distance > 0 {
@@ -217,10 +218,10 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 
 // describeSeries returns the API form of series without its definition.
 func describeSeries(series *registrypb.Series, ranges []SeriesRange) *bcrv1.Series {
-	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired(), AcceptsRepairs: acceptsRepairs(series), RetractionCount: series.GetRetractionCount()}
+	described := &bcrv1.Series{SeriesId: series.GetId(), Retired: series.GetRetired(), AcceptsRepairs: seriesruns.AcceptsRepairs(series), RetractionCount: series.GetRetractionCount()}
 	tip := claim.Bound{Height: series.GetFirstHeight()}
-	for _, run := range listRuns(series) {
-		if run.isSkipped {
+	for _, run := range seriesruns.ListRuns(series) {
+		if run.IsSkipped {
 			run.From = run.End
 		}
 		if gap := (claim.Range{From: tip, End: run.From}); !gap.IsEmpty() {
@@ -228,7 +229,7 @@ func describeSeries(series *registrypb.Series, ranges []SeriesRange) *bcrv1.Seri
 		}
 		tip = run.End
 	}
-	if gap := getGap(series, len(series.GetRuns())); acceptsRepairs(series) && !gap.IsEmpty() {
+	if gap := seriesruns.GetGap(series, len(series.GetRuns())); seriesruns.AcceptsRepairs(series) && !gap.IsEmpty() {
 		described.Gaps = append(described.Gaps, gap.ToProto())
 	}
 	if described.TipLogIndex = tip.LogIndex; tip.Height > series.GetFirstHeight() {

@@ -6,6 +6,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -25,11 +26,11 @@ const (
 func (r *reader) findSeriesIndex(record *registrypb.Claim) int {
 	activeIndex, claimed := -1, claim.RangeFromProto(record)
 	for index, series := range slices.Backward(r.series) {
-		if series.GetRetired() && !acceptsRepairs(series) ||
+		if series.GetRetired() && !seriesruns.AcceptsRepairs(series) ||
 			series.GetFilterId() != record.GetFilterId() || series.GetBond() != record.GetBond() || series.GetWindowMs() != record.GetWindowMs() {
 			continue
 		}
-		if gap := getGap(series, findRun(series, claimed.From)); gap.From == claimed.From && gap.Contains(claimed) {
+		if gap := seriesruns.GetGap(series, seriesruns.FindRun(series, claimed.From)); gap.From == claimed.From && gap.Contains(claimed) {
 			return index
 		}
 		if !series.GetRetired() {
@@ -49,15 +50,15 @@ func (r *reader) checkSeriesRange(record *registrypb.Claim) (isValidEnd bool, _ 
 	}
 	series, claimed := r.series[index], claim.RangeFromProto(record)
 	record.SeriesId = series.GetId()
-	gap := getGap(series, findRun(series, claimed.From))
+	gap := seriesruns.GetGap(series, seriesruns.FindRun(series, claimed.From))
 	if claimed.From != gap.From || !gap.Contains(claimed) {
 		return false, r.newRefusal(apierror.FailedPrecondition,
 			"heights %s are not the start of an unclaimed range of series %s, which continues at height %s",
-			claimed, series.GetName(), getGap(series, len(series.GetRuns())).From)
+			claimed, series.GetName(), seriesruns.GetGap(series, len(series.GetRuns())).From)
 	}
 	// After an unfreeze, the last gap of a retired series can end above the checkpoint. It is then a tail until the chain reaches its end.
 	latest := r.settings.checkpoint
-	isTail := gap.End == endOfLedger || acceptsRepairs(series) && latest != nil && claim.Bound{Height: latest.Height + 1}.IsBefore(gap.End)
+	isTail := gap.End == seriesruns.EndOfLedger || seriesruns.AcceptsRepairs(series) && latest != nil && claim.Bound{Height: latest.Height + 1}.IsBefore(gap.End)
 	isFragmented := isTail && countFragments(series) >= maxUnreservedRuns
 	if (isFragmented || r.counters.ClockMs < ClockReading(series.GetReservedUntilMs())) && r.settings.isExcludedByReservation(record) {
 		return false, r.newRefusal(apierror.FailedPrecondition, "series %s is reserved for designated keepers after a false claim", series.GetName())

@@ -6,6 +6,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
 
 // Under rules versions 0 to 2, a series skipped each block with more than claim.MaxBlockMatches matches. This file
@@ -21,8 +22,8 @@ func (t *transaction) applyOversizedBlock(block *registrypb.OversizedBlock) erro
 		return apierror.New(apierror.HeadersMissing, "height %d of attestor epoch %d is revoked", height, block.GetAttestorEpoch())
 	}
 	series, skipped := t.series[seriesID-1], claim.Range{From: claim.Bound{Height: height}, End: claim.Bound{Height: height + 1}}
-	if getGap(series, findRun(series, skipped.From)).Contains(skipped) {
-		insertRun(t.editSeries(seriesID), seriesRun{Range: skipped, finalEnd: skipped.End, isSkipped: true})
+	if seriesruns.GetGap(series, seriesruns.FindRun(series, skipped.From)).Contains(skipped) {
+		seriesruns.InsertRun(t.editSeries(seriesID), seriesruns.Run{Range: skipped, FinalEnd: skipped.End, IsSkipped: true})
 	}
 	return nil
 }

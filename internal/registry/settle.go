@@ -74,8 +74,8 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...
 	for _, open := range claims {
 		if settlement.GetStatus() == statusFinal {
 			t.finalizeSpan(open)
-		} else {
-			t.removeSpan(open, StageOpen)
+		} else if err := t.recordCoverageLoss(open); err != nil {
+			return err
 		}
 		open.settlement = settlement
 		t.countTransition(open, countSettlement)

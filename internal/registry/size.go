@@ -7,5 +7,5 @@ func (s *Store) GetSizeBytes() uint64 {
 		return 0
 	}
 	defer view.Release()
-	return view.database.pebble.Metrics().Table.Local.LiveSize + view.database.getSizeBytes()
+	return view.database.pebble.Metrics().Table.Local.LiveSize + view.database.claims.GetSizeBytes()
 }

@@ -1,7 +1,10 @@
 package registry
 
 import (
+	"math"
+
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
 )
 
 // maxStartDelayMs is far above the start delay of any tick. A window starts at most this long before that of an earlier claim.
@@ -10,32 +13,57 @@ const maxStartDelayMs = 60_000
 // SpanVisitor receives a span that is valid only during the call. It must not use the WalletReader that calls it.
 type SpanVisitor func(*Span) error
 
-// VisitRecord visits spans that together include each claim on the wallet exactly once: the groups of the wallet's record,
-// and the claims that are in no group yet. Unlike its other methods, it continues the forward pass of FindEvent.
+// VisitRecord visits, in seal order, spans that together include each claim on the wallet exactly once.
 func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
-	if w.view.migratedThrough != allMigrated {
-		if err := w.visitLegacySpans(visit); err != nil {
-			return err
-		}
+	row, err := w.loadRow()
+	if err == nil {
+		w.spans, err = walletrecord.AppendRecord(w.spans[:0], w.view.readWalletNode, getHead(row))
 	}
-	groupedThrough, err := w.visitGroups(recordSection.appendKey(w.target[:0], w.wallet), visit)
 	if err != nil {
-		return err
+		return w.view.database.recordFailure(err)
 	}
-	return w.visitClaims(sequenceRange{groupedThrough + 1, w.view.LastSequence()}, noClaimLimit, visit)
+	return w.visitSpans(visit)
 }
 
 // VisitChildren visits the spans that group summarizes.
-func (w *WalletReader) VisitChildren(group *Span, visit SpanVisitor) error {
-	w.isPositioned = false
-	if group.ClaimCount == GroupSize {
-		return w.visitClaims(sequenceRange{group.FirstSequence, group.LastSequence}, GroupSize, visit)
+func (w *WalletReader) VisitChildren(group *Span, visit SpanVisitor) (err error) {
+	if w.spans, err = walletrecord.AppendChildren(w.spans[:0], w.view.readWalletNode, group); err != nil {
+		return w.view.database.recordFailure(err)
 	}
-	lastSequence, err := w.visitGroups(makeChildrenKey(w.wallet, group), visit)
-	if err == nil && lastSequence != group.LastSequence {
-		return w.view.database.recordCorruption("wallet %s lacks the group that ends with claim %d", w.wallet, group.LastSequence)
+	return w.visitSpans(visit)
+}
+
+// visitSpans visits w.spans with what has changed since they were stored: the series, and the claims that are no longer coverage.
+func (w *WalletReader) visitSpans(visit SpanVisitor) error {
+	row, err := w.loadRow()
+	var nextLoss Sequence
+	for i := 0; i < len(w.spans) && err == nil; i++ {
+		span := &w.spans[i]
+		if span.FilterID != 0 {
+			span.SetPriority(w.view.isSeriesFilter(span.FilterID))
+		}
+		if row.HasLoss && span.IsContiguous {
+			if nextLoss < span.FirstSequence {
+				if nextLoss, err = w.findLoss(span.FirstSequence, nextLoss != 0); err != nil {
+					return err
+				}
+			}
+			span.IsContiguous = nextLoss > span.LastSequence
+		}
+		err = visit(span)
 	}
 	return err
+}
+
+// findLoss returns the wallet's first claim from first on that is no longer coverage, or the highest sequence. With
+// followsLoss, the previous read of the wallet's keys was a findLoss that returned an earlier claim.
+func (w *WalletReader) findLoss(first Sequence, followsLoss bool) (Sequence, error) {
+	w.target, w.isPositioned = lossSection.appendKey(w.target[:0], w.wallet, uint64(first)), followsLoss
+	key, _, err := w.advanceToTarget(lossSection, len(w.target), 0)
+	if key == nil {
+		return math.MaxUint64, err
+	}
+	return Sequence(readNumber(key, 0)), nil
 }
 
 // GetMaxSequence returns a sequence above which no claim on a wallet has reached stage.
@@ -58,7 +86,7 @@ func (v *View) GetMaxSealedTimestamp() uint64 { return v.maxSealedTimestamp }
 // is exact for one claim. For a group, false means that its children must be examined.
 func (w *WalletReader) CoversRange(span *Span, stage Stage) (bool, error) {
 	switch {
-	case !span.isContiguous || w.view.IsRevoked(span, span.maxCheckpointHeight):
+	case !span.IsContiguous || w.view.settings.isRevoked(span.MinAttestorEpoch, span.MaxCheckpointHeight):
 		return false, nil
 	case stage == StageOpen || span.LastSequence <= w.view.counters.SettledThrough:
 		return true, nil
@@ -123,11 +151,6 @@ func (w *WalletReader) findOpenWindowStart(sequence Sequence) (ClockReading, err
 	return max(start, w.view.counters.EpochStartMs), err
 }
 
-// IsRevoked reports whether an unfreeze has withdrawn the block at height from the checkpoint of a claim of span.
-func (v *View) IsRevoked(span *Span, height uint64) bool {
-	return v.settings.isRevoked(span.minAttestorEpoch, height)
-}
-
 // ListOpenSpans returns the spans of the open claims that account has bonded on wallet, within the bounds of listCommonClaims.
 func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ error) {
 	loader := v.newClaimLoader()
@@ -139,7 +162,7 @@ func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ er
 			return nil, err
 		}
 		if (ClaimQuery{Subject: &wallet, Account: &account, Status: statusOpen}).matchesClaim(stored) && !v.settings.hasRevokedCheckpoint(stored.record) {
-			spans = append(spans, newSpan(stored))
+			spans = append(spans, walletrecord.NewSpan(stored.sequence, stored.record))
 		}
 	}
 	return spans, err

@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -26,9 +27,7 @@ type state struct {
 	maxFinalSequence Sequence
 	// maxSealedTimestamp is the latest last block of the claims that were sealed since the state was loaded. It is not stored either.
 	maxSealedTimestamp uint64
-	// migratedThrough is the last claim whose span has the current format, and whose status is counted. See migrateSpans.
-	migratedThrough Sequence
-	packCount       PackNumber
+	extents            claimlog.Extents
 }
 
 // counters is the part of the state that most entries change. It is stored with encoding/binary, so the order
@@ -88,6 +87,7 @@ type settings struct {
 	archive             *registrypb.Archive
 	archivedThroughPack PackNumber
 	hasArchivedPack     bool
+	restoredPackCount   PackNumber
 }
 
 // isRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
@@ -131,6 +131,7 @@ func (s *settings) toProto() *registrypb.Settings {
 		OperatorNonce:    s.operatorNonce,
 	}
 	message.Archive, message.ArchivedThroughPack, message.HasArchivedPack = s.archive, uint64(s.archivedThroughPack), s.hasArchivedPack
+	message.RestoredPackCount = uint64(s.restoredPackCount)
 	// An empty message would change the bytes that entries of earlier rules versions store.
 	if len(s.designated.Keepers)+len(s.designated.Relays) > 0 {
 		message.DesignatedAccounts = s.designated.ToProto()
@@ -158,6 +159,7 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 		operatorNonce:    message.GetOperatorNonce(),
 	}
 	s.archive, s.archivedThroughPack, s.hasArchivedPack = message.GetArchive(), PackNumber(message.GetArchivedThroughPack()), message.GetHasArchivedPack()
+	s.restoredPackCount = PackNumber(message.GetRestoredPackCount())
 	var sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr error
 	s.designated, designatedErr = claim.DesignatedAccountsFromProto(message.GetDesignatedAccounts())
 	s.source, s.attestors, sourceErr = ledger.SourceFromProto(message.GetSource())
@@ -183,7 +185,8 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 	}
 	applied, appliedErr := source.getBytes(appliedTable.makeKey())
 	encodedCounters, countersErr := source.getBytes(countersTable.makeKey())
-	if err := errors.Join(appliedErr, countersErr); err != nil {
+	encodedExtents, extentsErr := source.getBytes(extentsTable.makeKey())
+	if err := errors.Join(appliedErr, countersErr, extentsErr); err != nil {
 		return state{}, err
 	}
 	if _, err := binary.Decode(encodedCounters, binary.BigEndian, &loaded.counters); err != nil || len(applied) < numberSize {
@@ -191,16 +194,9 @@ func loadState(db *database, initial *genesis.Genesis) (state, error) {
 	}
 	loaded.applied = statemachine.Applied{Index: CommitIndex(readNumber(applied, 0)), Metadata: append([]byte(nil), applied[numberSize:]...)}
 	loaded.maxFinalSequence = loaded.counters.LastSequence
-	var err error
-	if loaded.migratedThrough, err = source.loadMigratedThrough(); err != nil {
-		return state{}, err
-	}
-	err = source.scanInOrder(packTable.makeKey(), packTable.makeUpperBound(), true, func(key, _ []byte) (bool, error) {
-		loaded.packCount = PackNumber(readNumber(key[1:], 0))
-		return false, nil
-	})
-	if err != nil {
-		return state{}, err
+	_, err := binary.Decode(encodedExtents, binary.BigEndian, &loaded.extents)
+	if recordCount := loaded.extents[claimlog.Records].Last; err != nil || Sequence(recordCount) != loaded.counters.LastSequence {
+		return state{}, db.recordCorruption("state has %d claim records, expected %d", recordCount, loaded.counters.LastSequence)
 	}
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {
 		return state{}, db.recordCorruption("settings: %v", err)

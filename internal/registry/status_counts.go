@@ -7,8 +7,8 @@ import (
 )
 
 // A bucket is an aligned range of 2^shift sequences. statusCountTable counts the claims of each bucket by status, so that
-// ListClaims skips the buckets without a match. Only the claims through state.migratedThrough are counted. A seal outside
-// a series changes no count, and a batch of entries writes each changed bucket once. See journal/claim-lists.md.
+// ListClaims skips the buckets without a match. A seal outside a series changes no count,
+// and a batch of entries writes each changed bucket once. See journal/claim-lists.md.
 type bucket struct{ shift, index uint64 }
 
 // bucketShifts descends.
@@ -82,9 +82,7 @@ func (r *reader) loadBucketCounts(target bucket) (counts bucketCounts, _ error) 
 // mayBucketMatch reports false only if query selects no claim of target.
 func (r *reader) mayBucketMatch(target bucket, query ClaimQuery) (bool, error) {
 	sequences := target.getSequences()
-	if sequences.last = min(sequences.last, r.counters.LastSequence); sequences.last > r.migratedThrough {
-		return true, nil
-	}
+	sequences.last = min(sequences.last, r.counters.LastSequence)
 	counts, err := r.loadBucketCounts(target)
 	outsideCount := uint32(sequences.last+1-sequences.first) - counts.SeriesClaimCount
 	return query.SeriesID == 0 && counts.OutsideSeries.mayMatch(query, outsideCount) ||
@@ -120,12 +118,8 @@ func (r *reader) scanMatchingBuckets(query ClaimQuery, candidates sequenceRange,
 	return proceed, err
 }
 
-// countTransition records a change of stored, unless the migration has yet to count the claim. It can fail only by failing
-// the database, which aborts t.
+// countTransition records a change of stored. It can fail only by failing the database, which aborts t.
 func (t *transaction) countTransition(stored storedClaim, transition claimTransition) {
-	if stored.sequence > t.migratedThrough {
-		return
-	}
 	if t.changedBuckets == nil {
 		t.changedBuckets = make(map[bucket]*bucketCounts)
 	}
@@ -141,22 +135,8 @@ func (t *transaction) countTransition(stored storedClaim, transition claimTransi
 	}
 }
 
-// countMigratedClaim records the changes of stored that preceded its migration.
-func (t *transaction) countMigratedClaim(stored storedClaim) {
-	if stored.isInSeries() {
-		t.countTransition(stored, countSeriesSeal)
-	}
-	if stored.settlement != nil {
-		t.countTransition(stored, countSettlement)
-	}
-	if stored.settlement.GetHasLateEvidence() {
-		t.countTransition(stored, countDisproof)
-	}
-}
-
 func (t *transaction) putChangedBuckets() {
 	for target, counts := range t.changedBuckets {
-		t.encodeBuffer, _ = binary.Append(t.encodeBuffer[:0], binary.BigEndian, counts) // The size of counts is fixed.
-		t.putBytes(target.makeKey(), t.encodeBuffer)
+		t.putBytes(target.makeKey(), encodeFixed(counts))
 	}
 }

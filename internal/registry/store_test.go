@@ -24,7 +24,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
-const firstGeneration = "/data/state/generation-1-format-4"
+const firstGeneration = "/data/state/generation-1-format-5"
 
 // newPopulatedRegistry returns a registry with claims in three statuses.
 func newPopulatedRegistry(t registrytest.TB, edits ...func(*registry.Config)) *registrytest.Registry {
@@ -256,8 +256,8 @@ func TestOpenRefusesAnotherRegistryOrFormatAndKeepsTheFiles(t *testing.T) {
 		_, err := registry.Open(config)
 		require.Equal(t, apierror.WrongRegistry, apierror.ReasonOf(err))
 
-		marker := "/data/state/marker.current.000001.generation-1-format-4"
-		newerMarker := strings.TrimSuffix(marker, "3") + "4"
+		marker := "/data/state/marker.current.000001.generation-1-format-5"
+		newerMarker := strings.TrimSuffix(marker, "5") + "6"
 		require.NoError(t, config.FS.Rename(marker, newerMarker))
 		_, err = registry.Open(state.Config)
 		require.ErrorContains(t, err, "format version")

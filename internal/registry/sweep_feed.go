@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
 
 // buildSweepRecord returns a record that never changes, so its deadline is a lower bound: the clock at the seal plus
@@ -43,7 +44,7 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 	defer loader.closeCursors()
 	start := len(dst)
 	for _, series := range v.series {
-		for _, run := range listRuns(series) {
+		for _, run := range seriesruns.ListRuns(series) {
 			position, err := loader.searchOpenClaims(series.GetId(), run, func(open storedClaim) (bool, error) { return open.sequence < fromSequence, nil })
 			for limit := len(dst) + maxCount; err == nil && position.IsBefore(run.End) && len(dst) < limit; {
 				var next storedClaim

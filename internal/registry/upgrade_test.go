@@ -72,7 +72,7 @@ func describeState(t *testing.T, view *registry.View) (descriptions []string) {
 		isFinal, finalErr := reader.CoversRange(&span, registry.StageFinal)
 		if require.NoError(t, cmp.Or(openErr, finalErr)); span.IsGroup() {
 			require.NoError(t, reader.VisitChildren(&span, appendSpan))
-		} else if span.HasMembers = false; isCoverage { // The legacy format does not have that field.
+		} else if isCoverage {
 			require.Contains(t, descriptions[span.LastSequence-1], map[bool]string{false: "OPEN", true: "FINAL"}[isFinal])
 			descriptions[span.LastSequence-1] += fmt.Sprint(span)
 		}

@@ -26,7 +26,7 @@ type View struct {
 func newView(db *database, committed state) *View {
 	db.references.Add(1)
 	view := &View{
-		reader:     reader{state: committed, database: db, tables: db.pebble.NewSnapshot()},
+		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: db.pebble.NewSnapshot()},
 		superseded: make(chan struct{}),
 	}
 	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)

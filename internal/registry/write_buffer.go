@@ -35,7 +35,7 @@ type tableWrites struct {
 type writeBuffer struct {
 	database *pebble.DB
 	content  []byte
-	tables   [walletTable + 1]tableWrites
+	tables   [addressChangeTable + 1]tableWrites
 	// indexed is nil until a read needs it.
 	indexed *pebble.Batch
 }

@@ -38,7 +38,7 @@ type Config struct {
 	FS vfs.FS
 	// Path is that of the files without their extensions. After Open, the caller syncs their directory.
 	Path string
-	// The log holds the sequences after BaseSequence and through LastSequence. BaseSequence never changes.
+	// The log holds the sequences after BaseSequence and through LastSequence.
 	BaseSequence, LastSequence uint64
 	// BufferBytes is the size of the newest values that stay in memory.
 	BufferBytes int
@@ -101,23 +101,20 @@ func computeChecksum(sequence uint64, entry, value []byte) uint32 {
 	return crc32.Update(crc32.Update(uint32(sequence), checksumTable, entry[:checksumOffset]), checksumTable, value)
 }
 
+// SetBase replaces Config.BaseSequence of a log that is empty.
+func (l *Log) SetBase(sequence uint64) { l.baseSequence, l.lastSequence = sequence, sequence }
+
 // Append copies value to the end of the log. Sequences that it skips get an empty value.
 func (l *Log) Append(sequence uint64, value []byte) error {
 	if sequence <= l.lastSequence || len(value) > maxValueBytes {
 		return fmt.Errorf("%s: cannot append %d bytes with sequence %d after sequence %d", l.path, len(value), sequence, l.lastSequence)
 	}
-	if err := l.PadThrough(sequence - 1); err != nil {
-		return err
+	for l.lastSequence < sequence-1 {
+		if err := l.appendNext(nil); err != nil {
+			return err
+		}
 	}
 	return l.appendNext(value)
-}
-
-// PadThrough appends empty values until the log holds sequence.
-func (l *Log) PadThrough(sequence uint64) (err error) {
-	for err == nil && l.lastSequence < sequence {
-		err = l.appendNext(nil)
-	}
-	return err
 }
 
 func (l *Log) appendNext(value []byte) error {
@@ -167,6 +164,23 @@ func (l *Log) readValues(firstSequence uint64, maxCount int) ([][]byte, error) {
 		}
 	}
 	return values, nil
+}
+
+// ScanValues calls visit for each value from firstSequence through lastSequence that is not empty. The log must hold all of them.
+func (l *Log) ScanValues(firstSequence, lastSequence uint64, visit func(sequence uint64, value []byte) error) error {
+	const maxValuesPerRead = 256
+	for sequence := firstSequence; sequence <= lastSequence; {
+		values, err := l.ReadValues(sequence, int(min(maxValuesPerRead, lastSequence-sequence+1)))
+		for i := 0; i < len(values) && err == nil; i, sequence = i+1, sequence+1 {
+			if len(values[i]) > 0 {
+				err = visit(sequence, values[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Sync makes durable every Append that returned before the call.

@@ -37,8 +37,8 @@ type Config struct {
 	FS vfs.FS
 	// Directory may hold other files, unless their names begin with "index-".
 	Directory string
-	// The log holds the sequences after BaseSequence and through LastSequence. BaseSequence never changes.
-	BaseSequence, LastSequence uint64
+	// The log holds the sequences from 1 through LastSequence.
+	LastSequence uint64
 	// TableEntryCount is the number of entries at which a table is full. An entry takes about 30 bytes of memory.
 	TableEntryCount int
 	// ReportFailure receives the error of a background write, after which Add fails.
@@ -101,7 +101,6 @@ func (x *Index) openRuns() (indexedSequence uint64, _ error) {
 	slices.SortFunc(candidates, func(left, right *run) int {
 		return cmp.Or(cmp.Compare(left.first, right.first), cmp.Compare(right.last, left.last))
 	})
-	indexedSequence = x.config.BaseSequence
 	for _, next := range candidates {
 		if next.first == indexedSequence+1 && next.last <= x.config.LastSequence {
 			if err := x.config.openRun(next); err != nil {

@@ -14,8 +14,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/hashindex"
 )
 
-const baseSequence = 100
-
 // listKeys returns a key of sequence alone, one that it shares with a few, and one that it shares with half of all.
 func listKeys(sequence uint64) []uint64 {
 	return []uint64{rand.NewPCG(sequence, 1).Uint64(), rand.NewPCG(sequence%500, 2).Uint64(), sequence % 2 * math.MaxUint64}
@@ -24,7 +22,7 @@ func listKeys(sequence uint64) []uint64 {
 // openIndex opens the index of a log that ends at lastSequence, and adds the missing sequences through throughSequence.
 func openIndex(t *testing.T, fs vfs.FS, lastSequence, throughSequence uint64) (_ *hashindex.Index, indexedSequence uint64) {
 	index, indexedSequence, err := hashindex.Open(hashindex.Config{
-		FS: fs, Directory: "/", BaseSequence: baseSequence, LastSequence: lastSequence, TableEntryCount: 300,
+		FS: fs, Directory: "/", LastSequence: lastSequence, TableEntryCount: 300,
 		ReportFailure: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
@@ -43,7 +41,7 @@ func waitForFiles(t *testing.T, fs vfs.FS, expected ...string) {
 }
 
 func TestQueriesMatchAScanThroughMergesAndPowerLosses(t *testing.T) {
-	random, fs, lastSequence := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), uint64(baseSequence)
+	random, fs, lastSequence := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), uint64(0)
 	for range 15 {
 		throughSequence := lastSequence + 1 + random.Uint64N(1500)
 		index, _ := openIndex(t, fs, lastSequence, throughSequence)
@@ -54,7 +52,7 @@ func TestQueriesMatchAScanThroughMergesAndPowerLosses(t *testing.T) {
 				IsDescending: random.IntN(2) == 0, MaxCount: 1 + random.IntN(400),
 			}
 			var expected []uint64
-			for sequence := max(query.FirstSequence, baseSequence+1); sequence <= min(query.LastSequence, throughSequence); sequence++ {
+			for sequence := max(query.FirstSequence, 1); sequence <= min(query.LastSequence, throughSequence); sequence++ {
 				if slices.Contains(listKeys(sequence), query.Key) {
 					expected = append(expected, sequence)
 				}

@@ -56,8 +56,10 @@ type Settings struct {
 	ArchivedThroughPack uint64 `protobuf:"varint,15,opt,name=archived_through_pack,json=archivedThroughPack,proto3" json:"archived_through_pack,omitempty"`
 	// The state relies on the archive: a pack was sealed from it, or has been verified in it.
 	HasArchivedPack bool `protobuf:"varint,16,opt,name=has_archived_pack,json=hasArchivedPack,proto3" json:"has_archived_pack,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The packs through this number came from a backup file, so the replicas have them whatever their is_archived says.
+	RestoredPackCount uint64 `protobuf:"varint,17,opt,name=restored_pack_count,json=restoredPackCount,proto3" json:"restored_pack_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -221,6 +223,13 @@ func (x *Settings) GetHasArchivedPack() bool {
 		return x.HasArchivedPack
 	}
 	return false
+}
+
+func (x *Settings) GetRestoredPackCount() uint64 {
+	if x != nil {
+		return x.RestoredPackCount
+	}
+	return 0
 }
 
 // Archive is the object store that holds the registry's history.
@@ -461,11 +470,12 @@ type Claim struct {
 	SealClockMs uint64 `protobuf:"varint,16,opt,name=seal_clock_ms,json=sealClockMs,proto3" json:"seal_clock_ms,omitempty"`
 	MemberCount uint32 `protobuf:"varint,17,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Empty for a claim without members.
-	MembersRoot     []byte `protobuf:"bytes,18,opt,name=members_root,json=membersRoot,proto3" json:"members_root,omitempty"`
-	HasExternalBody bool   `protobuf:"varint,19,opt,name=has_external_body,json=hasExternalBody,proto3" json:"has_external_body,omitempty"`
+	MembersRoot []byte `protobuf:"bytes,18,opt,name=members_root,json=membersRoot,proto3" json:"members_root,omitempty"`
+	// Only for a claim of rules versions 0 to 4.
+	HasExternalBody bool `protobuf:"varint,19,opt,name=has_external_body,json=hasExternalBody,proto3" json:"has_external_body,omitempty"`
 	// Apply sets it for an all-wallet claim.
 	SeriesId uint64 `protobuf:"varint,20,opt,name=series_id,json=seriesId,proto3" json:"series_id,omitempty"`
-	// Apply sets it from rules version 2 on. See internal/registry/spans.go.
+	// Only in format versions 2 to 4.
 	HasFixedSpan bool `protobuf:"varint,21,opt,name=has_fixed_span,json=hasFixedSpan,proto3" json:"has_fixed_span,omitempty"`
 	// As in bcr.v1.Scope.
 	FromLogIndex uint32 `protobuf:"varint,22,opt,name=from_log_index,json=fromLogIndex,proto3" json:"from_log_index,omitempty"`
@@ -477,8 +487,10 @@ type Claim struct {
 	// Apply sets it, unless the claim has no members or an inline body.
 	PackNumber uint64 `protobuf:"varint,26,opt,name=pack_number,json=packNumber,proto3" json:"pack_number,omitempty"`
 	// The body's entry in that pack.
-	BodyOffset    uint32 `protobuf:"varint,27,opt,name=body_offset,json=bodyOffset,proto3" json:"body_offset,omitempty"`
-	BodySize      uint32 `protobuf:"varint,28,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
+	BodyOffset uint32 `protobuf:"varint,27,opt,name=body_offset,json=bodyOffset,proto3" json:"body_offset,omitempty"`
+	BodySize   uint32 `protobuf:"varint,28,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
+	// Apply sets it for a conditional seal, from rules version 5 on.
+	IsConditional bool `protobuf:"varint,29,opt,name=is_conditional,json=isConditional,proto3" json:"is_conditional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +719,13 @@ func (x *Claim) GetBodySize() uint32 {
 		return x.BodySize
 	}
 	return 0
+}
+
+func (x *Claim) GetIsConditional() bool {
+	if x != nil {
+		return x.IsConditional
+	}
+	return false
 }
 
 // Series is the definition and the coverage of a series. Its size does not depend on its claim count.
@@ -1028,11 +1047,11 @@ func (x *Settlement) GetHasLateEvidence() bool {
 	return false
 }
 
-// Outcome is the stored result of a claim or a transfer.
+// Outcome is the stored result of a refused claim or a transfer.
 type Outcome struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// Set for a sealed claim.
+	// Only in format versions 1 to 4, which have an outcome for each claim of rules versions 0 to 2.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set for a refusal.
 	Reason v1.Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=bcr.v1.Reason" json:"reason,omitempty"`
@@ -1109,29 +1128,36 @@ func (x *Outcome) GetValues() []string {
 	return nil
 }
 
-// Balance is the funds of one account.
-type Balance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Available     uint64                 `protobuf:"varint,1,opt,name=available,proto3" json:"available,omitempty"`
-	Escrowed      uint64                 `protobuf:"varint,2,opt,name=escrowed,proto3" json:"escrowed,omitempty"`
+// AddressRow is what the state holds about one address, as an account and as the subject of claims.
+type AddressRow struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Available uint64                 `protobuf:"varint,1,opt,name=available,proto3" json:"available,omitempty"`
+	Escrowed  uint64                 `protobuf:"varint,2,opt,name=escrowed,proto3" json:"escrowed,omitempty"`
+	// These two are a walletrecord.Head.
+	LastSequence   uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	UngroupedCount uint32 `protobuf:"varint,4,opt,name=ungrouped_count,json=ungroupedCount,proto3" json:"ungrouped_count,omitempty"`
+	// One of the claims on the address is refuted, void or disproved by late evidence.
+	HasLoss bool `protobuf:"varint,5,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
+	// A Bloom filter of topic 0 of the address's proven events.
+	TopicFilter   uint64 `protobuf:"fixed64,6,opt,name=topic_filter,json=topicFilter,proto3" json:"topic_filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Balance) Reset() {
-	*x = Balance{}
+func (x *AddressRow) Reset() {
+	*x = AddressRow{}
 	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Balance) String() string {
+func (x *AddressRow) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Balance) ProtoMessage() {}
+func (*AddressRow) ProtoMessage() {}
 
-func (x *Balance) ProtoReflect() protoreflect.Message {
+func (x *AddressRow) ProtoReflect() protoreflect.Message {
 	mi := &file_bcr_internal_registry_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1143,21 +1169,49 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Balance.ProtoReflect.Descriptor instead.
-func (*Balance) Descriptor() ([]byte, []int) {
+// Deprecated: Use AddressRow.ProtoReflect.Descriptor instead.
+func (*AddressRow) Descriptor() ([]byte, []int) {
 	return file_bcr_internal_registry_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Balance) GetAvailable() uint64 {
+func (x *AddressRow) GetAvailable() uint64 {
 	if x != nil {
 		return x.Available
 	}
 	return 0
 }
 
-func (x *Balance) GetEscrowed() uint64 {
+func (x *AddressRow) GetEscrowed() uint64 {
 	if x != nil {
 		return x.Escrowed
+	}
+	return 0
+}
+
+func (x *AddressRow) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *AddressRow) GetUngroupedCount() uint32 {
+	if x != nil {
+		return x.UngroupedCount
+	}
+	return 0
+}
+
+func (x *AddressRow) GetHasLoss() bool {
+	if x != nil {
+		return x.HasLoss
+	}
+	return false
+}
+
+func (x *AddressRow) GetTopicFilter() uint64 {
+	if x != nil {
+		return x.TopicFilter
 	}
 	return 0
 }
@@ -1377,7 +1431,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xe9\x06\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\x99\a\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -1403,7 +1457,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x0eoperator_nonce\x183 \x01(\x06R\roperatorNonce\x12;\n" +
 	"\aarchive\x18\x0e \x01(\v2!.bcr.internal.registry.v1.ArchiveR\aarchive\x122\n" +
 	"\x15archived_through_pack\x18\x0f \x01(\x04R\x13archivedThroughPack\x12*\n" +
-	"\x11has_archived_pack\x18\x10 \x01(\bR\x0fhasArchivedPack\"a\n" +
+	"\x11has_archived_pack\x18\x10 \x01(\bR\x0fhasArchivedPack\x12.\n" +
+	"\x13restored_pack_count\x18\x11 \x01(\x04R\x11restoredPackCount\"a\n" +
 	"\aArchive\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
 	"\x0fallows_eviction\x18\x02 \x01(\bR\x0eallowsEviction\x12\x1b\n" +
@@ -1420,7 +1475,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x0eattestor_epoch\x18\x01 \x01(\x04R\rattestorEpoch\x12(\n" +
 	"\x10last_good_height\x18\x02 \x01(\x04R\x0elastGoodHeight\x12)\n" +
 	"\x10unattested_count\x18\x03 \x01(\x04R\x0funattestedCount\x121\n" +
-	"\tattestors\x18\x04 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xb5\a\n" +
+	"\tattestors\x18\x04 \x01(\v2\x13.bcr.v1.AttestorSetR\tattestors\"\xdc\a\n" +
 	"\x05Claim\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\fR\aaccount\x12%\n" +
@@ -1454,7 +1509,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"packNumber\x12\x1f\n" +
 	"\vbody_offset\x18\x1b \x01(\rR\n" +
 	"bodyOffset\x12\x1b\n" +
-	"\tbody_size\x18\x1c \x01(\rR\bbodySize\"\xa0\x03\n" +
+	"\tbody_size\x18\x1c \x01(\rR\bbodySize\x12%\n" +
+	"\x0eis_conditional\x18\x1d \x01(\bR\risConditional\"\xa0\x03\n" +
 	"\x06Series\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1493,10 +1549,15 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x0e.bcr.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
-	"\x06values\x18\x05 \x03(\tR\x06values\"C\n" +
-	"\aBalance\x12\x1c\n" +
+	"\x06values\x18\x05 \x03(\tR\x06values\"\xd2\x01\n" +
+	"\n" +
+	"AddressRow\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x04R\tavailable\x12\x1a\n" +
-	"\bescrowed\x18\x02 \x01(\x04R\bescrowed\"A\n" +
+	"\bescrowed\x18\x02 \x01(\x04R\bescrowed\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12'\n" +
+	"\x0fungrouped_count\x18\x04 \x01(\rR\x0eungroupedCount\x12\x19\n" +
+	"\bhas_loss\x18\x05 \x01(\bR\ahasLoss\x12!\n" +
+	"\ftopic_filter\x18\x06 \x01(\x06R\vtopicFilter\"A\n" +
 	"\fProvenEvents\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\"\x8d\x02\n" +
@@ -1543,7 +1604,7 @@ var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
 	(*Run)(nil),                   // 6: bcr.internal.registry.v1.Run
 	(*Settlement)(nil),            // 7: bcr.internal.registry.v1.Settlement
 	(*Outcome)(nil),               // 8: bcr.internal.registry.v1.Outcome
-	(*Balance)(nil),               // 9: bcr.internal.registry.v1.Balance
+	(*AddressRow)(nil),            // 9: bcr.internal.registry.v1.AddressRow
 	(*ProvenEvents)(nil),          // 10: bcr.internal.registry.v1.ProvenEvents
 	(*FeedRecord)(nil),            // 11: bcr.internal.registry.v1.FeedRecord
 	(*SignerChange)(nil),          // 12: bcr.internal.registry.v1.SignerChange

@@ -123,10 +123,6 @@ func (h *seriesHistory) writeTables(add func(key, value []byte)) {
 			}))
 		},
 		func(_, sequence uint64) { add(makeKey('t', sequence), binary.BigEndian.AppendUint64(nil, h.clockMs)) },
-		func(number, sequence uint64) {
-			add(append(makeKey('v'), h.deriveID(number)...), encodeMessage(&registrypb.Outcome{CommitIndex: h.getFinalIndex(number) - 1, Sequence: sequence}))
-		},
-		func(_, sequence uint64) { add(slices.Concat(makeKey('w'), Borrower[:], makeKey(3, sequence)), nil) },
 	} {
 		for number := uint64(1); number <= h.count; number++ {
 			writePair(number, h.claimCount+number)

@@ -1,0 +1,123 @@
+package addresstable
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wuyan-lending/bcr/internal/base/failstop"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// Row is what the state holds about one address, as an account and as the subject of claims. See registrypb.AddressRow.
+type Row struct {
+	Available, Escrowed uint64
+	LastSequence        uint64
+	TopicFilter         uint64
+	UngroupedCount      uint32
+	HasLoss             bool
+}
+
+const rowWordCount = 5
+
+func (r *Row) packWords() [rowWordCount]uint64 {
+	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount)}
+	if r.HasLoss {
+		words[rowWordCount-1] |= 1 << 32
+	}
+	return words
+}
+
+func unpackRow(words [rowWordCount]uint64) Row {
+	return Row{words[0], words[1], words[2], words[3], uint32(words[4]), words[4]>>32 != 0}
+}
+
+// appendEncoded appends less than 128 bytes.
+func (r *Row) appendEncoded(dst []byte) []byte {
+	message := registrypb.AddressRow{
+		Available: r.Available, Escrowed: r.Escrowed, LastSequence: r.LastSequence, TopicFilter: r.TopicFilter, UngroupedCount: r.UngroupedCount, HasLoss: r.HasLoss,
+	}
+	return registrypb.AppendEncoded(dst, &message)
+}
+
+func decodeRow(value []byte) (Row, error) {
+	var message registrypb.AddressRow
+	if err := message.UnmarshalVTUnsafe(value); err != nil {
+		return Row{}, fmt.Errorf("%w: row %x of the address table: %w", failstop.ErrCorrupt, value, err)
+	}
+	return Row{message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, message.UngroupedCount, message.HasLoss}, nil
+}
+
+func makeBaseKey(dst []byte, address common.Address) []byte {
+	return append(append(dst, BasePrefix), address[:]...)
+}
+
+func decodeBasePair(key, value []byte) (common.Address, Row, error) {
+	if len(key) != 1+common.AddressLength {
+		return common.Address{}, Row{}, fmt.Errorf("%w: key %x of the address table is not an address", failstop.ErrCorrupt, key)
+	}
+	row, err := decodeRow(value)
+	return common.Address(key[1:]), row, err
+}
+
+// writeBaseRows commits changes, which ascend, in small batches: the writer's next commit waits for the one in progress.
+func writeBaseRows(ctx context.Context, database *pebble.DB, changes []*change) (err error) {
+	const rowsPerBatch = 128
+	var key, value []byte
+	for chunk := range slices.Chunk(changes, rowsPerBatch) {
+		batch := database.NewBatch()
+		for _, next := range chunk {
+			key, value = makeBaseKey(key[:0], next.address), next.row.appendEncoded(value[:0])
+			_ = batch.Set(key, value, nil) // Only an indexed batch can fail.
+		}
+		if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func makeLogKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{ChangeLogPrefix}, number)
+}
+
+func appendChanges(dst []byte, changes []change) []byte {
+	for i := range changes {
+		dst = append(append(dst, changes[i].address[:]...), 0)
+		start := len(dst)
+		dst = changes[i].row.appendEncoded(dst)
+		dst[start-1] = byte(len(dst) - start)
+	}
+	return dst
+}
+
+// loadChangeLog fills the deltas. A value can span two of them, and is then deleted with the second.
+func (t *Table) loadChangeLog() error {
+	err := scanPrefix(t.config.Database, ChangeLogPrefix, func(key, value []byte) (bool, error) {
+		isValid := len(key) == len(makeLogKey(0))
+		for isValid && len(value) > 0 {
+			encoded, size := protowire.ConsumeBytes(value[min(len(value), common.AddressLength):])
+			row, err := decodeRow(encoded)
+			if isValid = size > 0 && err == nil; isValid {
+				t.PutRow(common.Address(value), row)
+				value = value[common.AddressLength+size:]
+			}
+		}
+		if !isValid {
+			return false, fmt.Errorf("%w: pair with key %x of the address table's change log is malformed", failstop.ErrCorrupt, key)
+		}
+		t.lastLogNumber = binary.BigEndian.Uint64(key[1:])
+		t.current.getNewestDelta().lastLogNumber = t.lastLogNumber
+		return true, nil
+	})
+	for _, next := range t.current.deltas {
+		next.committedCount = next.count
+	}
+	return err
+}

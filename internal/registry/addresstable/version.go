@@ -1,0 +1,99 @@
+package addresstable
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// Base is the part of pebble.Reader through which a Version reads the base rows.
+type Base interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
+}
+
+// Version is the table after one commit. It is safe for concurrent use, takes no lock, and stays valid for as long as its base.
+// It retains only its own deltas and cache, however many commits follow.
+//
+// Its base has every delta before the first of deltas, and nothing from after the version.
+type Version struct {
+	// deltas ascends and is not empty. Of the last, only the first changeCount changes belong to the version.
+	deltas      []*delta
+	changeCount int
+	cache       *cache
+}
+
+func (v *Version) getNewestDelta() *delta { return v.deltas[len(v.deltas)-1] }
+
+// GetRow returns the row of address, which is zero if there is none.
+func (v *Version) GetRow(base Base, address common.Address) (Row, error) {
+	hash, changeCount := hashAddress(address), v.changeCount
+	for _, next := range slices.Backward(v.deltas) {
+		if found := next.findChange(hash, address, changeCount); found != nil {
+			return found.row, nil
+		}
+		changeCount = maxDeltaCapacity
+	}
+	if row, isKnown := v.cache.findRow(hash, address, v.deltas[0].ordinal); isKnown {
+		return row, nil
+	}
+	value, closer, err := base.Get(makeBaseKey(nil, address))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return Row{}, nil
+	}
+	if err != nil {
+		return Row{}, err
+	}
+	defer closer.Close()
+	return decodeRow(value)
+}
+
+// ScanRows calls visit with the base key and value of each row, in key order. They are valid only during the call.
+func (v *Version) ScanRows(base Base, visit func(key, value []byte) error) error {
+	changes := listLatestChanges(v.deltas, v.changeCount)
+	var changedKey, changedValue []byte
+	// visitChangesThrough visits the changes whose keys do not follow lastKey, and reports whether one has that key.
+	visitChangesThrough := func(lastKey []byte) (isReplaced bool, err error) {
+		for ; len(changes) > 0 && err == nil; changes = changes[1:] {
+			changedKey = makeBaseKey(changedKey[:0], changes[0].address)
+			order := bytes.Compare(changedKey, lastKey)
+			if order > 0 {
+				break
+			}
+			changedValue = changes[0].row.appendEncoded(changedValue[:0])
+			isReplaced, err = order == 0, visit(changedKey, changedValue)
+		}
+		return isReplaced, err
+	}
+	err := scanPrefix(base, BasePrefix, func(key, value []byte) (bool, error) {
+		isReplaced, err := visitChangesThrough(key)
+		if isReplaced || err != nil {
+			return true, err
+		}
+		return true, visit(key, value)
+	})
+	if err == nil {
+		_, err = visitChangesThrough([]byte{BasePrefix + 1})
+	}
+	return err
+}
+
+// scanPrefix calls visit for each key that begins with prefix, until it returns false or an error.
+func scanPrefix(base Base, prefix byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := base.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	if err != nil {
+		return err
+	}
+	for proceed := iterator.First(); proceed; proceed = proceed && err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			proceed, err = visit(iterator.Key(), value)
+		}
+	}
+	return cmp.Or(err, iterator.Close())
+}

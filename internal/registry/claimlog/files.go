@@ -1,0 +1,152 @@
+// Package claimlog stores what is written once for each claim or pack, in append-only files, and indexes the claims by id and
+// by address.
+//
+// The files do not say where they end. The owner stores their Extents, and calls Sync before those become durable. So after a
+// crash the files hold at least the recovered extents, and the replay overwrites the rest.
+package claimlog
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/registry/appendlog"
+	"github.com/wuyan-lending/bcr/internal/registry/hashindex"
+)
+
+// Sequence numbers the claims in seal order, from 1 and without gaps.
+type Sequence uint64
+
+// Kind is one of the logs. The values of Packs are keyed by pack number, and the others by Sequence.
+type Kind int
+
+// The order of the kinds is part of the format.
+const (
+	// InlineBodies has the bodies that rules versions 0 to 4 carried in the log.
+	InlineBodies Kind = iota
+	// Records has a registrypb.Claim for every claim.
+	Records
+	// Packs has a registrypb.Pack for every pack.
+	Packs
+	MemberKinds
+	// Positions has a claim.Positions.
+	Positions
+	// WalletNodes has the nodes of package walletrecord.
+	WalletNodes
+	KindCount
+)
+
+// kinds has the file name of each log, and the sixty-fourths of Config.BufferBytes that hold its newest values.
+var kinds = [KindCount]struct {
+	name        string
+	bufferShare int
+}{{"inline-bodies", 1}, {"claims", 20}, {"packs", 1}, {"member-kinds", 2}, {"positions", 24}, {"wallet-nodes", 16}}
+
+// Extent says that a log has values for the numbers after Base and through Last. Every other number has an empty value.
+type Extent struct{ Base, Last uint64 }
+
+// Extents describes the logs at one commit position. It is stored with encoding/binary.
+type Extents [KindCount]Extent
+
+// Config configures Files.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// BufferBytes is the memory of all logs. IndexEntryCount is hashindex.Config.TableEntryCount.
+	BufferBytes, IndexEntryCount int
+	// ReportFailure receives the error of a background write.
+	ReportFailure func(error)
+}
+
+// Files is the open logs and their index. One goroutine, the writer, appends, and the other methods are safe for concurrent use.
+// An error that wraps failstop.ErrCorrupt means that a file is damaged. After any error the files must be closed.
+type Files struct {
+	logs  [KindCount]*appendlog.Log
+	Index *hashindex.Index
+}
+
+// Open opens or creates the files with extents. It indexes the newest claims again, and reads no others.
+func Open(config Config, extents Extents) (*Files, error) {
+	f := new(Files)
+	if err := f.openFiles(config, &extents); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (f *Files) openFiles(config Config, extents *Extents) (err error) {
+	for kind, described := range kinds {
+		f.logs[kind], err = appendlog.Open(appendlog.Config{
+			FS: config.FS, Path: config.FS.PathJoin(config.Directory, described.name),
+			BaseSequence: extents[kind].Base, LastSequence: extents[kind].Last, BufferBytes: config.BufferBytes / 64 * described.bufferShare,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	var indexedSequence uint64
+	f.Index, indexedSequence, err = hashindex.Open(hashindex.Config{
+		FS: config.FS, Directory: config.Directory, LastSequence: extents[Records].Last, TableEntryCount: config.IndexEntryCount, ReportFailure: config.ReportFailure,
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.ScanValues(extents, Records, indexedSequence+1, f.IndexEncodedClaim), filesystem.SyncDirectory(config.FS.OpenDir, config.Directory))
+}
+
+// AppendValue copies value to a log and advances extents. number must follow the log's extent, and the numbers between get empty values.
+func (f *Files) AppendValue(extents *Extents, kind Kind, number uint64, value []byte) error {
+	extent := &extents[kind]
+	if extent.Last == 0 {
+		extent.Base = number - 1
+		f.logs[kind].SetBase(extent.Base)
+	}
+	extent.Last = number
+	return f.logs[kind].Append(number, value)
+}
+
+// ReadValues returns the values of from 1 to maxCount consecutive numbers, beginning with first.
+func (f *Files) ReadValues(extents *Extents, kind Kind, first uint64, maxCount int) ([][]byte, error) {
+	extent := extents[kind]
+	if first <= extent.Base || first > extent.Last {
+		return [][]byte{nil}, nil
+	}
+	return f.logs[kind].ReadValues(first, int(min(uint64(maxCount), extent.Last-first+1)))
+}
+
+// ScanValues calls visit for each value from first on that is not empty.
+func (f *Files) ScanValues(extents *Extents, kind Kind, first uint64, visit func(number uint64, value []byte) error) error {
+	return f.logs[kind].ScanValues(max(first, extents[kind].Base+1), extents[kind].Last, visit)
+}
+
+// Sync makes durable every AppendValue that returned before the call.
+func (f *Files) Sync() (err error) {
+	for _, log := range f.logs {
+		err = errors.Join(err, log.Sync())
+	}
+	return err
+}
+
+// GetSizeBytes returns the size of all files.
+func (f *Files) GetSizeBytes() uint64 {
+	size := f.Index.GetSizeBytes()
+	for _, log := range f.logs {
+		size += log.GetSizeBytes()
+	}
+	return size
+}
+
+// Close closes the files without syncing them.
+func (f *Files) Close() (err error) {
+	if f.Index != nil {
+		err = f.Index.Close()
+	}
+	for _, log := range f.logs {
+		if log != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	return err
+}

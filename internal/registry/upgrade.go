@@ -1,0 +1,119 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/registry/migration"
+	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
+	"github.com/wuyan-lending/bcr/internal/registry/statedir"
+)
+
+// derivedPerTransaction is the number of the claims or matches that deriveIndexes commits together.
+const derivedPerTransaction = 4096
+
+// upgradeGeneration replaces the generation of earlier, which has an earlier format version, with a converted copy. It releases
+// earlier, and removes it only once the copy is durable and current.
+func (s *Store) upgradeGeneration(earlier *database) error {
+	start := time.Now()
+	s.config.Logger.Info("copying the state into the current format", "directory", earlier.directory, "format", statedir.FormatVersion)
+	source := migration.Directory{FS: s.config.FS, Path: earlier.directory, Database: earlier.pebble}
+	err := s.createGeneration(func(db *database) error {
+		return cmp.Or(s.fillFromEarlierFormat(db, source.ScanPairs), earlier.checkHealth())
+	})
+	earlier.obsolete.Store(err == nil)
+	earlier.releaseReference()
+	<-earlier.closed
+	if err != nil {
+		s.retired.Wait()
+		return fmt.Errorf("copy %s into format version %d, which needs as much free disk space again: %w", earlier.directory, statedir.FormatVersion, err)
+	}
+	s.config.Logger.Info("the state has the current format", "claims", s.latest.Load().LastSequence(), "duration", time.Since(start))
+	return nil
+}
+
+// fillFromEarlierFormat is fillDatabase for the pairs of an earlier format version.
+func (s *Store) fillFromEarlierFormat(db *database, scan func(snapshotstream.Visitor) error) error {
+	if err := fillDatabase(db, func(add snapshotstream.Visitor) error { return scan(migration.ConvertPairs(add)) }); err != nil {
+		return err
+	}
+	loaded, err := loadState(db, s.config.Genesis)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(deriveIndexes(db, loaded), db.flushMemTables())
+}
+
+// deriveIndexes writes what apply would have written about the claims and matches of a converted state: the wallets' records,
+// the topics of their events, and the status counts.
+func deriveIndexes(db *database, current state) error {
+	// runTransaction commits the writes of derive, which have rules version 0 like those of the converted claims.
+	runTransaction := func(derive func(*transaction) error) error {
+		txn := beginTransaction(db, current)
+		defer txn.releaseBuffer()
+		if err := derive(txn); err != nil {
+			return err
+		}
+		current = txn.state
+		return txn.commitWrites()
+	}
+	var err error
+	for first := Sequence(1); first <= current.counters.LastSequence && err == nil; first += derivedPerTransaction {
+		err = runTransaction(func(txn *transaction) error {
+			return txn.deriveFromClaims(sequenceRange{first, min(first+derivedPerTransaction-1, txn.counters.LastSequence)})
+		})
+	}
+	for next := walletTable.makeKey(); next != nil && err == nil; {
+		err = runTransaction(func(txn *transaction) (err error) {
+			next, err = txn.deriveTopics(next)
+			return err
+		})
+	}
+	return err
+}
+
+func (t *transaction) deriveFromClaims(sequences sequenceRange) error {
+	loader := t.newClaimLoader()
+	defer loader.closeCursors()
+	for sequence := sequences.first; sequence <= sequences.last; sequence++ {
+		stored, err := loader.loadClaim(sequence)
+		if err == nil {
+			err = t.addSpan(stored)
+		}
+		if err == nil && stored.settlement != nil && !stored.isCoverage() {
+			err = t.recordCoverageLoss(stored)
+		}
+		if err != nil {
+			return err
+		}
+		if stored.isInSeries() {
+			t.countTransition(stored, countSeriesSeal)
+		}
+		if stored.settlement != nil {
+			t.countTransition(stored, countSettlement)
+		}
+		if stored.settlement.GetHasLateEvidence() {
+			t.countTransition(stored, countDisproof)
+		}
+	}
+	return nil
+}
+
+// deriveTopics reads some keys of walletTable from lower on. It returns the next one, or nil after the last.
+func (t *transaction) deriveTopics(lower []byte) (next []byte, _ error) {
+	count := 0
+	err := t.scanRange(lower, walletTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+		if count++; count > derivedPerTransaction {
+			next = append(next, key...)
+			return false, nil
+		}
+		if len(key) != matchKeySize {
+			return true, nil
+		}
+		return true, t.addTopic(common.Address(key[1:]), key[walletHeaderSize:][:common.HashLength])
+	})
+	return next, err
+}
