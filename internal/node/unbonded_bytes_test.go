@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -49,8 +50,8 @@ func TestConcurrentClaimsThatLockOneBondWriteOneBody(t *testing.T) {
 			rivals[i], _ = seriesDraft.signRequest()
 		}
 		for _, requests := range [][]*bcrv1.SubmitClaimRequest{slices.Repeat([]*bcrv1.SubmitClaimRequest{resent}, 8), rivals} {
-			const sentBytes = `bcr_peer_sent_bytes_total{lane="body"}`
-			initialBytes, claimIDs := cluster.getMetric(sentBytes), make([]string, len(requests))
+			const writtenBytes = `bcr_packs_written_bytes_total{route="replicas"}`
+			initialBytes, claimIDs := cluster.getMetric(writtenBytes), make([]string, len(requests))
 			runConcurrently(len(requests), func(i int) {
 				response, _ := cluster.newDirectClient(0).SubmitClaim(t.Context(), requests[i])
 				claimIDs[i] = response.GetClaimId()
@@ -58,7 +59,7 @@ func TestConcurrentClaimsThatLockOneBondWriteOneBody(t *testing.T) {
 			time.Sleep(time.Second)
 			stored, err := cluster.client.GetBody(t.Context(), &bcrv1.GetBodyRequest{ClaimId: slices.Max(claimIDs)})
 			require.NoError(t, err)
-			assert.InEpsilon(t, (len(cluster.urls)-1)*len(stored.GetBody()), cluster.getMetric(sentBytes)-initialBytes, 0.5)
+			assert.InEpsilon(t, len(stored.GetBody()), cluster.getMetric(writtenBytes)-initialBytes, 0.1)
 		}
 	})
 }
@@ -73,13 +74,12 @@ func TestLargestSealFitsInACommand(t *testing.T) {
 	event := ledger.Event{Topics: make([]common.Hash, 4)}
 	event.SetData(make([]byte, 2*ledger.DataPrefixSize))
 	require.Len(t, event.AppendPacked(nil), ledger.MaxPackedEventSize)
-	const maxPositionBytes, maxInlineBodyBytes = 20, 2 << 20
-	command := registry.EncodeSeal(&registry.Seal{
-		Claim:      &claim.Claim{Scope: claim.Scope{Subject: new(common.Address), Filter: filter}, MemberCount: claim.MaxMembers},
-		Members:    claim.VerifiedMembers{LastMatches: slices.Repeat([]ledger.Event{event}, claim.MaxMembers), Positions: make([]byte, maxPositionBytes*claim.MaxMembers)},
-		InlineBody: make([]byte, maxInlineBodyBytes),
-	})
-	require.LessOrEqual(t, len(command), replica.MaxCommandBytes)
+	const maxPositionBytes = 20
+	command := registry.EncodeSealBatch(new(registry.PackReference), []*registry.Seal{{
+		Claim:   &claim.Claim{Scope: claim.Scope{Subject: new(common.Address), Filter: filter}, MemberCount: claim.MaxMembers},
+		Members: claim.VerifiedMembers{LastMatches: slices.Repeat([]ledger.Event{event}, claim.MaxMembers), Positions: make([]byte, maxPositionBytes*claim.MaxMembers)},
+	}})
+	require.LessOrEqual(t, len(command), replica.MaxCommandBytes-2*packcodec.TargetBytes, "the rest of its batch must fit too")
 }
 
 func TestReplicaWithSpaceRefusesWritesThatWouldFillTheReserveOfAQuorum(t *testing.T) {
