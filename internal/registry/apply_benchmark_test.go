@@ -9,7 +9,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"testing"
 	"time"
 
@@ -200,57 +199,54 @@ func (l *bookLoad) drawSeal(selected loadCase, sequence registry.Sequence) *regi
 	return &seal
 }
 
-// buildEntries returns the next batch of seals, followed by the refutations, the watermarks and the tick that are due.
-func (l *bookLoad) buildEntries(selected loadCase) (entries []statemachine.Entry) {
+// buildBatches returns the entries of each Apply through the next tick: a batch of seals, and the refutations that are due.
+func (l *bookLoad) buildBatches(selected loadCase) (batches [][]statemachine.Entry) {
 	view := l.state.View()
 	l.indexes[l.claimCount+proposalLag] = view.CommitIndex()
 	l.template.AbsentAtIndex = max(l.template.AbsentAtIndex, l.indexes[l.claimCount])
 	delete(l.indexes, l.claimCount)
-	var others []statemachine.Entry
-	seals := make([]*registry.Seal, selected.batchSize)
-	for i := range seals {
-		seals[i] = l.drawSeal(selected, view.LastSequence()+registry.Sequence(i)+1)
-		if command := l.refutations[l.claimCount]; command != nil {
-			others = append(others, statemachine.Entry{Command: command})
-			delete(l.refutations, l.claimCount)
+	sequence := view.LastSequence()
+	for range claimsPerTick / selected.batchSize {
+		var entries []statemachine.Entry
+		seals := make([]*registry.Seal, selected.batchSize)
+		for i := range seals {
+			sequence++
+			seals[i] = l.drawSeal(selected, sequence)
+			if command := l.refutations[l.claimCount]; command != nil {
+				entries = append(entries, statemachine.Entry{Command: command})
+				delete(l.refutations, l.claimCount)
+			}
+			l.claimCount++
 		}
-		l.claimCount++
+		entries = append(entries, statemachine.Entry{Command: l.state.EncodeSeals(seals...)})
+		batches = append(batches, entries)
 	}
-	entries = append(entries, statemachine.Entry{Command: l.state.EncodeSeals(seals...)})
-	if l.claimCount%claimsPerTick == 0 {
-		for watcherIndex := range sweepQuorum.Watchers {
-			watermark := newWatermark(l.state, watcherIndex)
-			watermark.CommitIndex = uint64(l.template.AbsentAtIndex)
-			others = append(others, statemachine.Entry{Command: registry.EncodeWatermark(watermark)})
-		}
-		others = append(others, statemachine.Entry{Tick: &statemachine.Tick{CreditMs: creditMsPerTick}})
-	} else if l.state.Store.HasBacklog() {
-		others = append(others, statemachine.Entry{Tick: &statemachine.Tick{}})
+	var entries []statemachine.Entry
+	for watcherIndex := range sweepQuorum.Watchers {
+		watermark := newWatermark(l.state, watcherIndex)
+		watermark.CommitIndex = uint64(l.template.AbsentAtIndex)
+		entries = append(entries, statemachine.Entry{Command: registry.EncodeWatermark(watermark)})
 	}
-	return append(entries, others...)
+	return append(batches, append(entries, statemachine.Entry{Tick: &statemachine.Tick{CreditMs: creditMsPerTick}}))
 }
 
-// applyClaims applies claimCount claims. As in a replica, another goroutine syncs the state.
+// applyClaims applies claimCount claims. The batches of one tick follow each other without a pause, so the wall time includes
+// what apply leaves to other goroutines. As in a replica, another goroutine syncs the state.
 func (l *bookLoad) applyClaims(selected loadCase, claimCount int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	synced := make(chan error, 1)
 	synced <- nil
 	for end := l.claimCount + claimCount; l.claimCount < end; {
-		entries := l.buildEntries(selected)
-		for i := range entries {
-			entries[i].Index = l.state.Store.GetApplied().Index + registry.CommitIndex(i) + 1
-			l.logBytes, l.unsyncedBytes = l.logBytes+len(entries[i].Command), l.unsyncedBytes+len(entries[i].Command)
-		}
+		batches := l.buildBatches(selected)
 		startTime, startCPU := time.Now(), readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)
-		results := l.state.ReplayEntries(entries)
-		serial, wall := readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)-startCPU, time.Since(startTime)
-		l.serial, l.wall, l.longestApply = l.serial+serial, l.wall+wall, max(l.longestApply, wall)
-		for _, result := range slices.Concat(results, results[0].Seals) {
-			if result.Err != nil {
-				l.t.Fatalf("a command is refused: %v", result.Err)
+		for _, entries := range batches {
+			if l.state.Store.HasBacklog() {
+				entries = append(entries, statemachine.Entry{Tick: &statemachine.Tick{}})
 			}
+			l.applyEntries(entries)
 		}
+		l.serial, l.wall = l.serial+readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)-startCPU, l.wall+time.Since(startTime)
 		if l.unsyncedBytes >= syncIntervalBytes && len(synced) > 0 {
 			require.NoError(l.t, <-synced)
 			l.unsyncedBytes = 0
@@ -258,6 +254,24 @@ func (l *bookLoad) applyClaims(selected loadCase, claimCount int) {
 		}
 	}
 	require.NoError(l.t, <-synced)
+}
+
+func (l *bookLoad) applyEntries(entries []statemachine.Entry) {
+	for i := range entries {
+		entries[i].Index = l.state.Store.GetApplied().Index + registry.CommitIndex(i) + 1
+		l.logBytes, l.unsyncedBytes = l.logBytes+len(entries[i].Command), l.unsyncedBytes+len(entries[i].Command)
+	}
+	startTime := time.Now()
+	results := l.state.ReplayEntries(entries)
+	l.longestApply = max(l.longestApply, time.Since(startTime))
+	for _, result := range results {
+		for _, seal := range result.Seals {
+			result.Err = cmp.Or(result.Err, seal.Err)
+		}
+		if result.Err != nil {
+			l.t.Fatalf("a command is refused: %v", result.Err)
+		}
+	}
 }
 
 func (l *bookLoad) measureClaims(b *testing.B, selected loadCase) {

@@ -13,13 +13,16 @@ const (
 	claimsPerSequenceMark, maxSequenceMarkCount = 1024, 1024
 )
 
-// writerCache lets apply decide without a disk that an id is new. It changes only the cost of an entry, never its result.
+// writerCache spares apply its reads. It changes only the cost of an entry, never its result.
 // It is valid for one database, whose writer owns it.
 type writerCache struct {
 	// Together the generations hold every id that got a key in outcomeTable after previous.afterIndex.
 	previous, current outcomeGeneration
 	// marks ascends.
-	marks []sequenceMark
+	marks  []sequenceMark
+	claims recentClaims
+	// buckets holds the status counts of the recent claims.
+	buckets map[bucket]*cachedCounts
 }
 
 // outcomeGeneration is a set of ids, truncated to 8 bytes, that got their outcome after afterIndex.
@@ -39,6 +42,7 @@ func newWriterCache(initial *counters) *writerCache {
 	return &writerCache{
 		previous: outcomeGeneration{afterIndex: initial.CommitIndex},
 		current:  outcomeGeneration{afterIndex: initial.CommitIndex, ids: make(map[uint64]bool)},
+		buckets:  make(map[bucket]*cachedCounts),
 		marks:    []sequenceMark{{initial.CommitIndex, initial.LastSequence}},
 	}
 }

@@ -157,6 +157,9 @@ func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 		return storedClaim{}, err
 	}
 	loaded := storedClaim{sequence: sequence, record: record}
+	if terms := l.recentClaims.findTerms(sequence); terms != nil && !terms.isSettled {
+		return loaded, nil
+	}
 	key, value, err := l.settlements.seekKey(settlementTable.makeKey(uint64(sequence)))
 	if key == nil || err != nil || decodeSettlementKey(key).first > sequence {
 		return loaded, err
@@ -170,15 +173,20 @@ func (l *claimLoader) loadDeadline(stored storedClaim) (ClockReading, error) {
 	if stored.settlement != nil || stored.sequence > l.counters.StartedThrough {
 		return ClockReading(stored.settlement.GetDeadlineClockMs()), nil
 	}
-	start, err := l.loadWindowStart(&l.windowStarts, stored.sequence)
-	if err != nil {
-		return 0, err
-	}
-	return addSaturating(max(start, l.counters.EpochStartMs), stored.record.GetWindowMs()), nil
+	return l.loadOpenDeadline(stored.sequence, stored.record.GetWindowMs())
+}
+
+// loadOpenDeadline returns the end of a window that a tick has started.
+func (l *claimLoader) loadOpenDeadline(sequence Sequence, windowMs uint64) (ClockReading, error) {
+	start, err := l.loadWindowStart(&l.windowStarts, sequence)
+	return addSaturating(max(start, l.counters.EpochStartMs), windowMs), err
 }
 
 // loadWindowStart returns the start that a tick gave to the window of sequence, which must not exceed StartedThrough.
 func (r *reader) loadWindowStart(windowStarts *tableCursor, sequence Sequence) (ClockReading, error) {
+	if terms := r.recentClaims.findTerms(sequence); terms != nil {
+		return terms.windowStartMs, nil
+	}
 	_, value, err := windowStarts.seekKey(windowStartTable.makeKey(uint64(sequence)))
 	if err != nil {
 		return 0, err

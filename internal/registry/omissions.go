@@ -36,7 +36,7 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 		return Result{}, err
 	}
 	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: uint64(deadline), Payee: omission.GetPayee(), Omission: proof.ToProto()}
-	if err := t.settleClaims(settlement, target); err != nil {
+	if err := t.settleClaim(settlement, target); err != nil {
 		return Result{}, err
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
@@ -103,7 +103,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	if !target.settlement.GetHasLateEvidence() {
-		t.countTransition(target, countDisproof)
+		t.countDisproof(target)
 	}
 	target.settlement.HasLateEvidence = true
 	t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)

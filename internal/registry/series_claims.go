@@ -83,7 +83,7 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 			return nil, err
 		}
 		for _, next := range due {
-			if err := t.settleClaims(next.settlement, next); err != nil {
+			if err := t.settleClaim(next.settlement, next); err != nil {
 				return nil, err
 			}
 			finalized = append(finalized, uint64(next.sequence))

@@ -60,34 +60,45 @@ func (s *settledSet) loadWord(first Sequence) (word uint64, _ error) {
 	return word, nil
 }
 
-// settleClaims is the only way out of the open status. It completes and stores settlement, and moves the bonds. The
-// claims are consecutive. The caller has seen in this transaction that they have no settlement, and adds the feed record.
-func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...storedClaim) error {
+// settleClaim is settleClaims for one claim and any status.
+func (t *transaction) settleClaim(settlement *registrypb.Settlement, open storedClaim) error {
+	if err := t.settleClaims(settlement, open.sequence, []claimTerms{open.getTerms()}); err != nil || settlement.GetStatus() == statusFinal {
+		return err
+	}
+	return t.recordCoverageLoss(open)
+}
+
+// settleClaims is the only way out of the open status. It completes and stores settlement, and moves the bonds. The claims
+// are consecutive from first on, and either all or none are in a series. The caller has seen in this transaction that they have
+// no settlement, and adds the feed record.
+func (t *transaction) settleClaims(settlement *registrypb.Settlement, first Sequence, claims []claimTerms) error {
 	if len(claims) == 0 {
 		return nil
 	}
+	settled := sequenceRange{first, first + Sequence(len(claims)) - 1}
 	settlement.CommitIndex, settlement.ClockMs = uint64(t.counters.CommitIndex), uint64(t.counters.ClockMs)
-	t.putMessage(sequenceRange{claims[0].sequence, claims[len(claims)-1].sequence}.makeSettlementKey(), settlement)
+	t.putMessage(settled.makeSettlementKey(), settlement)
 	if t.counters.OpenClaimCount -= uint64(len(claims)); t.counters.OpenClaimCount == 0 {
 		t.counters.SettledThrough = t.counters.LastSequence
 	}
-	for _, open := range claims {
-		if settlement.GetStatus() == statusFinal {
-			t.finalizeSpan(open)
-		} else if err := t.recordCoverageLoss(open); err != nil {
-			return err
+	t.countSettlements(settled, claims[0].isInSeries, settlement.GetStatus())
+	for i := range claims {
+		open, sequence := &claims[i], first+Sequence(i)
+		if recent := t.recentClaims.findTerms(sequence); recent != nil {
+			recent.isSettled = true
 		}
-		open.settlement = settlement
-		t.countTransition(open, countSettlement)
-		if err := t.releaseBond(open.record, settlement); err != nil {
+		if open.hasSubject && settlement.GetStatus() == statusFinal {
+			t.maxFinalSequence = max(t.maxFinalSequence, sequence)
+			t.recordWalletChange(open.walletSlots, CoverageGain)
+		}
+		if err := t.releaseBond(open.account, open.bond, settlement); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *transaction) releaseBond(record *registrypb.Claim, settlement *registrypb.Settlement) error {
-	account, bond := getAccount(record), record.GetBond()
+func (t *transaction) releaseBond(account common.Address, bond uint64, settlement *registrypb.Settlement) error {
 	if settlement.GetStatus() != statusRefuted {
 		return t.updateBalance(account, funds{escrowed: bond}, funds{available: bond})
 	}

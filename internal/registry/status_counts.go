@@ -2,6 +2,7 @@ package registry
 
 import (
 	"encoding/binary"
+	"maps"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -33,29 +34,20 @@ type bucketCounts struct {
 	InSeries, OutsideSeries statusCounts
 }
 
-func (c *bucketCounts) selectCounts(stored storedClaim) *statusCounts {
-	if stored.isInSeries() {
+// maxCachedBucketCount is twice the number of the smallest buckets that the recent claims fill.
+const maxCachedBucketCount = 2 * maxRecentClaimCount >> 8
+
+type cachedCounts struct {
+	bucketCounts
+	// isChanged reports that the bucket is in transaction.changedBuckets.
+	isChanged bool
+}
+
+func (c *bucketCounts) selectCounts(isInSeries bool) *statusCounts {
+	if isInSeries {
 		return &c.InSeries
 	}
 	return &c.OutsideSeries
-}
-
-// claimTransition is a change of one claim that bucketCounts records.
-type claimTransition func(*bucketCounts, storedClaim)
-
-func countSeriesSeal(counts *bucketCounts, _ storedClaim) { counts.SeriesClaimCount++ }
-
-func countDisproof(counts *bucketCounts, stored storedClaim) { counts.selectCounts(stored).Disproved++ }
-
-func countSettlement(counts *bucketCounts, stored storedClaim) {
-	switch selected := counts.selectCounts(stored); stored.getStatus() {
-	case statusRefuted:
-		selected.Refuted++
-	case statusVoid:
-		selected.Void++
-	default:
-		selected.Final++
-	}
 }
 
 // mayMatch reports whether one of claimCount claims with these counts may have the status and evidence that query selects.
@@ -118,25 +110,69 @@ func (r *reader) scanMatchingBuckets(query ClaimQuery, candidates sequenceRange,
 	return proceed, err
 }
 
-// countTransition records a change of stored. It can fail only by failing the database, which aborts t.
-func (t *transaction) countTransition(stored storedClaim, transition claimTransition) {
-	if t.changedBuckets == nil {
-		t.changedBuckets = make(map[bucket]*bucketCounts)
-	}
-	for _, shift := range bucketShifts {
-		target := findBucket(shift, stored.sequence)
-		counts := t.changedBuckets[target]
-		if counts == nil {
-			loaded, _ := t.loadBucketCounts(target)
-			counts = &loaded
-			t.changedBuckets[target] = counts
+func (t *transaction) countSeriesSeal(sequence Sequence) {
+	t.editBuckets(sequenceRange{sequence, sequence}, func(counts *bucketCounts, _ uint32) { counts.SeriesClaimCount++ })
+}
+
+func (t *transaction) countDisproof(stored storedClaim) {
+	t.editBuckets(sequenceRange{stored.sequence, stored.sequence}, func(counts *bucketCounts, _ uint32) { counts.selectCounts(stored.isInSeries()).Disproved++ })
+}
+
+func (t *transaction) countSettlements(sequences sequenceRange, isInSeries bool, status bcrv1.ClaimStatus) {
+	t.editBuckets(sequences, func(counts *bucketCounts, claimCount uint32) {
+		switch selected := counts.selectCounts(isInSeries); status {
+		case statusRefuted:
+			selected.Refuted += claimCount
+		case statusVoid:
+			selected.Void += claimCount
+		default:
+			selected.Final += claimCount
 		}
-		transition(counts, stored)
+	})
+}
+
+// editBuckets calls edit for each bucket that overlaps sequences, with the size of the overlap. It can fail only by failing the
+// database, which aborts t.
+func (t *transaction) editBuckets(sequences sequenceRange, edit func(counts *bucketCounts, claimCount uint32)) {
+	for _, shift := range bucketShifts {
+		for first := sequences.first; first <= sequences.last; {
+			target := findBucket(shift, first)
+			cached := t.cache.buckets[target]
+			if cached == nil {
+				cached = new(cachedCounts)
+				cached.bucketCounts, _ = t.loadBucketCounts(target)
+				t.cache.buckets[target] = cached
+			}
+			if !cached.isChanged {
+				cached.isChanged, t.changedBuckets = true, append(t.changedBuckets, target)
+			}
+			end := min(target.getSequences().last, sequences.last) + 1
+			edit(&cached.bucketCounts, uint32(end-first))
+			first = end
+		}
+	}
+}
+
+// addEmptyBuckets caches the buckets that begin with the claim with sequence, which has just been sealed.
+func (t *transaction) addEmptyBuckets(sequence Sequence) {
+	for _, shift := range bucketShifts {
+		if target := findBucket(shift, sequence); target.getSequences().first == sequence {
+			t.cache.buckets[target] = new(cachedCounts)
+		}
 	}
 }
 
 func (t *transaction) putChangedBuckets() {
-	for target, counts := range t.changedBuckets {
-		t.putBytes(target.makeKey(), encodeFixed(counts))
+	for _, target := range t.changedBuckets {
+		cached := t.cache.buckets[target]
+		cached.isChanged = false
+		t.putBytes(target.makeKey(), encodeFixed(&cached.bucketCounts))
+	}
+	if len(t.cache.buckets) > maxCachedBucketCount {
+		// Ticks and refutations rarely change the buckets of settled claims.
+		maps.DeleteFunc(t.cache.buckets, func(cached bucket, _ *cachedCounts) bool {
+			last := cached.getSequences().last
+			return last <= t.counters.SettledThrough || last+maxRecentClaimCount <= t.counters.LastSequence
+		})
 	}
 }

@@ -90,13 +90,13 @@ func (t *transaction) deriveFromClaims(sequences sequenceRange) error {
 			return err
 		}
 		if stored.isInSeries() {
-			t.countTransition(stored, countSeriesSeal)
+			t.countSeriesSeal(sequence)
 		}
 		if stored.settlement != nil {
-			t.countTransition(stored, countSettlement)
+			t.countSettlements(sequenceRange{sequence, sequence}, stored.isInSeries(), stored.getStatus())
 		}
 		if stored.settlement.GetHasLateEvidence() {
-			t.countTransition(stored, countDisproof)
+			t.countDisproof(stored)
 		}
 	}
 	return nil

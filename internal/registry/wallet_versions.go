@@ -37,11 +37,11 @@ func HashWallet(wallet common.Address) WalletSlots {
 	return WalletSlots{uint32(hash % versionSlotCount), uint32(hash >> 32 % versionSlotCount)}
 }
 
-func (t *transaction) recordWalletChange(wallet common.Address, kind ChangeKind) {
+func (t *transaction) recordWalletChange(slots WalletSlots, kind ChangeKind) {
 	if isSimulation := t.writes == nil; isSimulation {
 		return
 	}
-	for _, slot := range HashWallet(wallet) {
+	for _, slot := range slots {
 		t.database.walletVersions[slot][kind].Store(uint64(t.counters.CommitIndex))
 	}
 }

@@ -39,7 +39,7 @@ type Config struct {
 	Directory string
 	// The log holds the sequences from 1 through LastSequence.
 	LastSequence uint64
-	// TableEntryCount is the number of entries at which a table is full. An entry takes about 30 bytes of memory.
+	// TableEntryCount is the number of entries at which a table is full, and at most 2^21. An entry takes about 30 bytes of memory.
 	TableEntryCount int
 	// ReportFailure receives the error of a background write, after which Add fails.
 	ReportFailure func(error)
@@ -54,7 +54,8 @@ type Index struct {
 	tablesMutex sync.RWMutex
 	tables      []*table
 	current     *table
-	// runsMutex is held while runs are searched. The runs are consecutive, and a table is removed after its run is added.
+	// runsMutex is held while runs are searched. The runs are consecutive, and a table is removed after its run and the next
+	// one are added. So the latest TableEntryCount entries are always in memory.
 	runsMutex sync.RWMutex
 	runs      []*run
 	// mergeMutex keeps every run open.
@@ -173,7 +174,7 @@ func (x *Index) flushTable(ctx context.Context, full *table) error {
 	x.runs = append(x.runs, created)
 	x.runsMutex.Unlock()
 	x.tablesMutex.Lock()
-	x.tables = slices.Delete(x.tables, 0, 1)
+	x.tables = slices.Delete(x.tables, 0, slices.Index(x.tables, full))
 	x.tablesMutex.Unlock()
 	x.scheduleMerge()
 	return nil
@@ -260,6 +261,9 @@ func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	x.tablesMutex.RUnlock()
 	if query.IsDescending {
 		query.MaxCount -= len(newer)
+	}
+	if query.MaxCount == 0 || query.FirstSequence > query.LastSequence {
+		return newer, nil
 	}
 
 	x.runsMutex.RLock()

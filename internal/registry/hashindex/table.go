@@ -15,10 +15,14 @@ type table struct {
 	entryCount int
 	// entries is in sequence order. The entries of one key form a list from the newest to the oldest, whose links are
 	// indexes plus 1: slots is a hash table with the start of each list, and previous[i] follows entries[i].
+	// Above its link, a slot has more bits of the key's hash, so that a probe rarely reads another key's entry.
 	entries  []entry
-	previous []int32
-	slots    []atomic.Int32
+	previous []uint32
+	slots    []atomic.Uint32
 }
+
+// linkMask bounds the capacity of a table.
+const linkMask = 1<<22 - 1
 
 var slotSeed = maphash.MakeSeed()
 
@@ -26,32 +30,38 @@ func newTable(firstSequence uint64, capacity int) *table {
 	return &table{
 		sequenceRange: sequenceRange{firstSequence, firstSequence - 1},
 		entries:       make([]entry, capacity),
-		previous:      make([]int32, capacity),
-		slots:         make([]atomic.Int32, 1<<bits.Len(uint(capacity*3/2))),
+		previous:      make([]uint32, capacity),
+		slots:         make([]atomic.Uint32, 1<<bits.Len(uint(capacity*3/2))),
 	}
 }
 
+func hashKey(key uint64) uint64 { return maphash.Comparable(slotSeed, key) }
+
+func getTag(hash uint64) uint32 { return uint32(hash>>32) &^ linkMask }
+
 // findSlot returns the slot of key with its link, or else the empty slot that key would take.
-func (t *table) findSlot(key uint64) (*atomic.Int32, int32) {
-	for index := maphash.Comparable(slotSeed, key); ; index++ {
+func (t *table) findSlot(key, hash uint64) (*atomic.Uint32, uint32) {
+	for index := hash; ; index++ {
 		slot := &t.slots[index&uint64(len(t.slots)-1)]
-		if link := slot.Load(); link == 0 || t.entries[link-1].key == key {
+		content := slot.Load()
+		if link := content & linkMask; link == 0 || content-link == getTag(hash) && t.entries[link-1].key == key {
 			return slot, link
 		}
 	}
 }
 
 func (t *table) addEntry(added entry) {
-	slot, link := t.findSlot(added.key)
+	hash := hashKey(added.key)
+	slot, link := t.findSlot(added.key, hash)
 	t.entries[t.entryCount], t.previous[t.entryCount] = added, link
 	t.entryCount++
-	slot.Store(int32(t.entryCount))
+	slot.Store(getTag(hash) | uint32(t.entryCount))
 }
 
 // appendMatches appends the sequences that query selects, in its order, until dst has query.MaxCount.
 func (t *table) appendMatches(dst []uint64, query Query) []uint64 {
 	start := len(dst)
-	for _, link := t.findSlot(query.Key); link != 0 && t.entries[link-1].sequence >= query.FirstSequence; link = t.previous[link-1] {
+	for _, link := t.findSlot(query.Key, hashKey(query.Key)); link != 0 && t.entries[link-1].sequence >= query.FirstSequence; link = t.previous[link-1] {
 		if query.IsDescending && len(dst) == query.MaxCount {
 			break
 		}
