@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 const (
@@ -23,6 +24,11 @@ type writerCache struct {
 	claims recentClaims
 	// buckets holds the status counts of the recent claims.
 	buckets map[bucket]*cachedCounts
+
+	// These are buffers.
+	prefetches   prefetch.Queue
+	decodedSeals []decodedSeal
+	dueClaims    []claimTerms
 }
 
 // outcomeGeneration is a set of ids, truncated to 8 bytes, that got their outcome after afterIndex.

@@ -57,10 +57,12 @@ func (d *delta) isFull() bool { return d.count == len(d.changes) }
 
 func getTag(hash uint64) uint32 { return uint32(hash>>32) &^ linkMask }
 
+func (d *delta) getSlot(index uint64) *atomic.Uint32 { return &d.slots[index&uint64(len(d.slots)-1)] }
+
 // findSlot returns the slot of address with its link, or else the empty slot that it would take.
 func (d *delta) findSlot(hash uint64, address common.Address) (slot *atomic.Uint32, link uint32) {
 	for index := hash; ; index++ {
-		slot = &d.slots[index&uint64(len(d.slots)-1)]
+		slot = d.getSlot(index)
 		content := slot.Load()
 		if link = content & linkMask; link == 0 || content-link == getTag(hash) && d.changes[link-1].address == address {
 			return slot, link

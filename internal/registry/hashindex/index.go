@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 )
 
@@ -150,6 +151,11 @@ func (x *Index) Add(sequence uint64, keys ...uint64) error {
 	}
 }
 
+// PrefetchKey queues the word with which Add begins for key. Only the goroutine that calls Add may call it.
+func (x *Index) PrefetchKey(queue *prefetch.Queue, key uint64) {
+	queue.AddUint32(x.current.getSlot(hashKey(key)))
+}
+
 func (x *Index) appendTable(firstSequence uint64) {
 	x.current = newTable(firstSequence, x.config.TableEntryCount+maxKeyCount)
 	x.tablesMutex.Lock()
@@ -252,8 +258,8 @@ func (q Query) needsRange(candidates sequenceRange, matchCount int) bool {
 func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	var newer, older []uint64
 	x.tablesMutex.RLock()
-	for _, next := range iterateInOrder(x.tables, query.IsDescending) {
-		if len(newer) < query.MaxCount && next.first <= query.LastSequence {
+	for i, next := range iterateInOrder(x.tables, query.IsDescending) {
+		if len(newer) < query.MaxCount && next.first <= query.LastSequence && (i+1 == len(x.tables) || query.FirstSequence < x.tables[i+1].first) {
 			newer = next.appendMatches(newer, query)
 		}
 	}

@@ -39,10 +39,12 @@ func hashKey(key uint64) uint64 { return maphash.Comparable(slotSeed, key) }
 
 func getTag(hash uint64) uint32 { return uint32(hash>>32) &^ linkMask }
 
+func (t *table) getSlot(index uint64) *atomic.Uint32 { return &t.slots[index&uint64(len(t.slots)-1)] }
+
 // findSlot returns the slot of key with its link, or else the empty slot that key would take.
 func (t *table) findSlot(key, hash uint64) (*atomic.Uint32, uint32) {
 	for index := hash; ; index++ {
-		slot := &t.slots[index&uint64(len(t.slots)-1)]
+		slot := t.getSlot(index)
 		content := slot.Load()
 		if link := content & linkMask; link == 0 || content-link == getTag(hash) && t.entries[link-1].key == key {
 			return slot, link
