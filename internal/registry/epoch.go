@@ -26,7 +26,7 @@ func (s *Store) writeGenesis(db *database) error {
 	}
 	initial := s.config.Genesis
 	txn := beginTransaction(db, state{counters: counters{QueueHead: emptyQueueHead}, settings: &settings{}})
-	defer txn.releaseBuffer()
+	defer txn.discardWrites()
 	*txn.editSettings() = settings{
 		registryID: initial.RegistryID,
 		epoch:      firstEpoch,
@@ -56,7 +56,7 @@ func (s *Store) writeGenesis(db *database) error {
 		decisionCount += uint64(len(chunk))
 		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)
 	}
-	if err := txn.commitWrites(); err != nil {
+	if err := txn.commitAndWait(); err != nil {
 		return err
 	}
 	return db.flushMemTables()
@@ -67,7 +67,7 @@ func (s *Store) writeGenesis(db *database) error {
 // pack, so the state no longer has an archive. With shouldFreeze, the epoch begins frozen.
 func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
-	defer txn.releaseBuffer()
+	defer txn.discardWrites()
 	if epoch <= txn.settings.epoch {
 		return fmt.Errorf("registry epoch %d is not above the backup's epoch %d", epoch, txn.settings.epoch)
 	}
@@ -79,10 +79,12 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs
 	txn.resetQueue()
-	if err := txn.commitWrites(); err != nil {
+	view, err := txn.commitWrites()
+	if err != nil {
 		return err
 	}
-	s.publishView(newView(s.database, txn.state))
+	s.publishView(view)
+	s.database.waitForCommit()
 	return s.database.flushMemTables()
 }
 

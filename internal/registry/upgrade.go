@@ -53,12 +53,12 @@ func deriveIndexes(db *database, current state) error {
 	// runTransaction commits the writes of derive, which have rules version 0 like those of the converted claims.
 	runTransaction := func(derive func(*transaction) error) error {
 		txn := beginTransaction(db, current)
-		defer txn.releaseBuffer()
+		defer txn.discardWrites()
 		if err := derive(txn); err != nil {
 			return err
 		}
 		current = txn.state
-		return txn.commitWrites()
+		return txn.commitAndWait()
 	}
 	var err error
 	for first := Sequence(1); first <= current.counters.LastSequence && err == nil; first += derivedPerTransaction {

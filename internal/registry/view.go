@@ -16,17 +16,19 @@ import (
 // concurrent use. It pins a Pebble snapshot, so a caller releases it before waiting for a client.
 type View struct {
 	reader
+	commit            *commit
 	references        atomic.Int64
 	superseded        chan struct{}
 	getSeriesCoverage func() ([]SeriesCoverage, error)
 	getSweptSequence  func() (Sequence, error)
 }
 
-// newView returns a view of what db has committed, with one reference. The caller is the writer.
-func newView(db *database, committed state) *View {
+// newView returns a view of the last transaction of db, with one reference. It takes over written. The caller is the writer.
+func newView(db *database, committed state, written *commit) *View {
 	db.references.Add(1)
 	view := &View{
-		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: db.pebble.NewSnapshot()},
+		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: written},
+		commit:     written,
 		superseded: make(chan struct{}),
 	}
 	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)
@@ -51,7 +53,7 @@ func (v *View) Retain() { v.references.Add(1) }
 // Release ends the caller's use of v. The methods that cannot return an error stay usable.
 func (v *View) Release() {
 	if v.references.Add(-1) == 0 {
-		_ = v.tables.Close() // Closing a snapshot cannot fail.
+		_ = v.commit.Close() // Its error has failed the database.
 		v.database.releaseReference()
 	}
 }

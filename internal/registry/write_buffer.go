@@ -31,9 +31,13 @@ type tableWrites struct {
 
 // writeBuffer holds the uncommitted writes of a transaction, and reads through them. It differs from an indexed
 // Pebble batch in two ways: it indexes the writes to a table only if that table is read, and it commits in key
-// order, because the memtable is a skip list that starts each search from the previous key. The store's writer owns it.
+// order, because the memtable is a skip list that starts each search from the previous key. The store's writer owns it
+// until a commit does.
 type writeBuffer struct {
 	database *pebble.DB
+	// previous is the commit of the preceding transaction, or nil.
+	previous *commit
+	nodes    []pendingNode
 	content  []byte
 	tables   [addressChangeTable + 1]tableWrites
 	// indexed is nil until a read needs it.
@@ -76,6 +80,9 @@ func (b *writeBuffer) NewIter(options *pebble.IterOptions) (*pebble.Iterator, er
 
 // prepareRead returns a reader that sees every write to target.
 func (b *writeBuffer) prepareRead(target table) (tableReader, error) {
+	if b.previous != nil && b.previous.writtenTables[target] {
+		<-b.previous.done
+	}
 	pending := &b.tables[target]
 	if len(pending.writes) == 0 {
 		return b.database, nil
@@ -119,7 +126,7 @@ func (b *writeBuffer) compareWrites(left, right write) int {
 	return cmp.Or(bytes.Compare(b.getKey(left), b.getKey(right)), left.keyStart-right.keyStart)
 }
 
-// commitWrites applies the writes atomically, without waiting for the disk. Only Close may follow it.
+// commitWrites applies the writes atomically, without waiting for the disk. Only clearWrites may follow it.
 func (b *writeBuffer) commitWrites() error {
 	batch := b.database.NewBatchWithSize(len(b.content) * 9 / 8) // The margin is for the record headers.
 	defer batch.Close()
@@ -132,17 +139,16 @@ func (b *writeBuffer) commitWrites() error {
 	return batch.Commit(pebble.NoSync)
 }
 
-// Close empties b for the next transaction.
-func (b *writeBuffer) Close() (err error) {
+// clearWrites empties b for another transaction.
+func (b *writeBuffer) clearWrites() {
 	if b.indexed != nil {
-		err = b.indexed.Close()
+		_ = b.indexed.Close() // Only a second Close fails.
 	}
 	if cap(b.content) > maxRetainedBufferBytes {
 		*b = writeBuffer{database: b.database}
 	}
-	b.content, b.indexed = b.content[:0], nil
+	b.content, b.nodes, b.indexed = b.content[:0], b.nodes[:0], nil
 	for i := range b.tables {
 		b.tables[i].writes, b.tables[i].indexedCount = b.tables[i].writes[:0], 0
 	}
-	return err
 }

@@ -26,7 +26,7 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 		require.NoError(t, err)
 		defer db.Close()
 		buffer := &writeBuffer{database: db}
-		defer buffer.Close()
+		defer buffer.clearWrites()
 		expected := map[table]map[string]string{deadlineTable: {}, eventTable: {}}
 		tables, numbers := rapid.SampledFrom([]table{deadlineTable, eventTable}), rapid.Uint64Max(2)
 		drawKey := func(t *rapid.T) []byte {
@@ -54,7 +54,7 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 			},
 			"commit": func(t *rapid.T) {
 				require.NoError(t, buffer.commitWrites())
-				require.NoError(t, buffer.Close())
+				buffer.clearWrites()
 				for target, content := range expected {
 					require.Equal(t, content, readTable(t, db, target))
 				}

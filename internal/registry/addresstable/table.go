@@ -99,7 +99,7 @@ func (t *Table) Close() {
 // GetUncommitted returns the version that always has the latest changes. Only the writer may use it, with the database itself as its base.
 func (t *Table) GetUncommitted() *Version { return &t.current }
 
-// GetCommitted returns an immutable version. Nothing may be uncommitted. Its base is a snapshot of the database that is taken after the call.
+// GetCommitted returns an immutable version. Nothing may be uncommitted. Its base is a snapshot of the database from after the commit and before the next fold starts.
 func (t *Table) GetCommitted() *Version { return new(t.current) }
 
 // PutRow replaces the row of address.
@@ -113,8 +113,8 @@ func (t *Table) PutRow(address common.Address, row Row) {
 	t.current.changeCount = newest.count
 }
 
-// WriteChanges calls put with the pairs that record the uncommitted changes. The writer must commit them to the database before
-// it calls another method. key and value are valid only during the call.
+// WriteChanges calls put with the pairs that record the uncommitted changes. The writer must commit them to the database
+// atomically. key and value are valid only during the call.
 func (t *Table) WriteChanges(put func(key, value []byte)) {
 	const maxChangesPerValue = 4096
 	for _, next := range t.current.deltas[t.unfoldedIndex:] {
@@ -129,8 +129,9 @@ func (t *Table) WriteChanges(put func(key, value []byte)) {
 }
 
 // WaitForFolds must precede the first PutRow of each commit. It starts the folds that are due, and releases the deltas that have
-// been folded. It blocks only if more than maxFullDeltaCount are left.
-func (t *Table) WaitForFolds() error {
+// been folded. It blocks only if more than maxFullDeltaCount are left, and in waitForCommit, which must return once the database
+// has the pairs of every WriteChanges.
+func (t *Table) WaitForFolds(waitForCommit func()) error {
 	for {
 		deltas, folded := t.current.deltas, t.folded.Load()
 		if foldedCount := int(folded.ordinal + 1 - deltas[0].ordinal); foldedCount > 0 {
@@ -138,6 +139,7 @@ func (t *Table) WaitForFolds() error {
 			t.current.deltas, t.current.cache, t.unfoldedIndex = deltas, folded.cache, t.unfoldedIndex-foldedCount
 		}
 		for ; t.unfoldedIndex < min(len(deltas)-1, maxFullDeltaCount); t.unfoldedIndex++ {
+			waitForCommit()
 			t.fullDeltas <- deltas[t.unfoldedIndex]
 		}
 		if len(deltas)-1 <= maxFullDeltaCount {

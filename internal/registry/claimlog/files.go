@@ -47,6 +47,14 @@ var kinds = [KindCount]struct {
 // Extent says that a log has values for the numbers after Base and through Last. Every other number has an empty value.
 type Extent struct{ Base, Last uint64 }
 
+// Include advances e as an append of number does.
+func (e *Extent) Include(number uint64) {
+	if e.Last == 0 {
+		e.Base = number - 1
+	}
+	e.Last = number
+}
+
 // Extents describes the logs at one commit position. It is stored with encoding/binary.
 type Extents [KindCount]Extent
 
@@ -60,7 +68,8 @@ type Config struct {
 	ReportFailure func(error)
 }
 
-// Files is the open logs and their index. One goroutine, the writer, appends, and the other methods are safe for concurrent use.
+// Files is the open logs and their index. One goroutine at a time appends to each log or to the index, and the other
+// methods are safe for concurrent use.
 // An error that wraps failstop.ErrCorrupt means that a file is damaged. After any error the files must be closed.
 type Files struct {
 	logs  [KindCount]*appendlog.Log
@@ -98,12 +107,10 @@ func (f *Files) openFiles(config Config, extents *Extents) (err error) {
 
 // AppendValue copies value to a log and advances extents. number must follow the log's extent, and the numbers between get empty values.
 func (f *Files) AppendValue(extents *Extents, kind Kind, number uint64, value []byte) error {
-	extent := &extents[kind]
-	if extent.Last == 0 {
-		extent.Base = number - 1
-		f.logs[kind].SetBase(extent.Base)
+	if extents[kind].Last == 0 {
+		f.logs[kind].SetBase(number - 1)
 	}
-	extent.Last = number
+	extents[kind].Include(number)
 	return f.logs[kind].Append(number, value)
 }
 
@@ -114,6 +121,15 @@ func (f *Files) ReadValues(extents *Extents, kind Kind, first uint64, maxCount i
 		return [][]byte{nil}, nil
 	}
 	return f.logs[kind].ReadValues(first, int(min(uint64(maxCount), extent.Last-first+1)))
+}
+
+// ReadValue returns the value of number.
+func (f *Files) ReadValue(extents *Extents, kind Kind, number uint64) ([]byte, error) {
+	values, err := f.ReadValues(extents, kind, number, 1)
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
 }
 
 // ScanValues calls visit for each value from first on that is not empty.

@@ -123,13 +123,16 @@ func AppendChildren(dst []Span, read NodeReader, group *Span) ([]Span, error) {
 // NeedsRecord reports whether AppendNode needs the record of the wallet with h.
 func (h Head) NeedsRecord() bool { return h.UngroupedCount == GroupSize-1 }
 
-// AppendNode appends the node of the wallet's next claim to dst, and advances h. record is the result of AppendRecord for h if
+// AddClaim returns the head after the wallet's next claim.
+func (h Head) AddClaim(sequence claimlog.Sequence) Head {
+	return Head{sequence, (h.UngroupedCount + 1) % GroupSize}
+}
+
+// AppendNode appends the node of the wallet's next claim to dst. record is the result of AppendRecord for h if
 // NeedsRecord, and is overwritten.
-func (h *Head) AppendNode(dst []byte, claim *Span, record []Span) []byte {
+func (h Head) AppendNode(dst []byte, claim *Span, record []Span) []byte {
 	dst = claim.appendEncoded(binary.AppendUvarint(dst, uint64(h.LastSequence)))
-	isGrouped := h.NeedsRecord()
-	h.LastSequence, h.UngroupedCount = claim.LastSequence, (h.UngroupedCount+1)%GroupSize
-	if !isGrouped {
+	if !h.NeedsRecord() {
 		return dst
 	}
 	var children []byte

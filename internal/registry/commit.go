@@ -1,0 +1,133 @@
+package registry
+
+import (
+	"cmp"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
+)
+
+// maxInlineWriteCount is the size of a commit above which waking another thread costs less than the commit.
+const maxInlineWriteCount = 12
+
+// pendingNode is the input of the wallet node of a new claim. head is the wallet's before it. Without a subject, only
+// span.LastSequence is set.
+type pendingNode struct {
+	span Span
+	head walletrecord.Head
+}
+
+// commit is the part of a transaction's writes that no decision of the next transaction usually depends on: the wallet nodes, and
+// the pairs for Pebble. It runs beside that transaction, and at most one is unfinished at any time.
+//
+// The transaction's View is published at once. A read that needs one of these writes waits until done is closed, whether the
+// view or the writer makes it. So both see exactly their commit position, and a verdict rarely waits.
+//
+// A commit is also the tableReader of its View.
+type commit struct {
+	done chan struct{}
+	// previousSequence is the last claim whose wallet node an earlier commit has written.
+	previousSequence Sequence
+	// writtenTables has the tables in which the commit changes a key.
+	writtenTables [addressChangeTable + 1]bool
+
+	// These are set when done is closed. snapshot is never nil then, but lacks writes after an error.
+	snapshot *pebble.Snapshot
+	err      error
+}
+
+// newFinishedCommit returns the commit of a state that db has already stored.
+func newFinishedCommit(db *database) *commit {
+	finished := &commit{done: make(chan struct{}), snapshot: db.pebble.NewSnapshot()}
+	close(finished.done)
+	return finished
+}
+
+// startCommit takes over writes, which belong to a transaction that began with previous. The caller must close the result.
+func (d *database) startCommit(writes *writeBuffer, previous *state) *commit {
+	d.waitForCommit()
+	started, extents := &commit{done: make(chan struct{}), previousSequence: previous.counters.LastSequence}, previous.extents
+	writeCount := len(writes.nodes)
+	for i := range writes.tables {
+		started.writtenTables[i], writeCount = len(writes.tables[i].writes) > 0, writeCount+len(writes.tables[i].writes)
+	}
+	run := func() {
+		defer close(started.done)
+		// The nodes come first, because Pebble may flush the extents at any time.
+		err := d.appendNodes(writes.nodes, &extents)
+		if err == nil {
+			err = writes.commitWrites()
+		}
+		writes.clearWrites()
+		started.snapshot, started.err = d.pebble.NewSnapshot(), d.recordFailure(err)
+	}
+	if d.lastCommit = started; writeCount > maxInlineWriteCount {
+		go run()
+	} else {
+		run()
+	}
+	return started
+}
+
+// waitForCommit returns once every transaction is in Pebble, or has failed d. Only the writer may call it.
+func (d *database) waitForCommit() {
+	if d.lastCommit != nil {
+		<-d.lastCommit.done
+	}
+}
+
+// appendNodes reads the record of each wallet whose claim completes a group. That is the only read that new claims need.
+func (d *database) appendNodes(nodes []pendingNode, extents *claimlog.Extents) (err error) {
+	readNode := func(sequence Sequence) ([]byte, error) {
+		return d.claims.ReadValue(extents, claimlog.WalletNodes, uint64(sequence))
+	}
+	var record []Span
+	var encoded []byte
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		next := &nodes[i]
+		if next.head.NeedsRecord() {
+			if record, err = walletrecord.AppendRecord(record[:0], readNode, next.head); err != nil {
+				return err
+			}
+		}
+		if encoded = encoded[:0]; next.span.ClaimCount > 0 {
+			encoded = next.head.AppendNode(encoded, &next.span, record)
+		}
+		err = d.claims.AppendValue(extents, claimlog.WalletNodes, uint64(next.span.LastSequence), encoded)
+	}
+	return err
+}
+
+// waitForNode returns once the wallet node of the claim with sequence can be read.
+func (c *commit) waitForNode(sequence Sequence) error {
+	if sequence <= c.previousSequence {
+		return nil
+	}
+	<-c.done
+	return c.err
+}
+
+// Get implements tableReader.
+func (c *commit) Get(key []byte) ([]byte, io.Closer, error) {
+	if <-c.done; c.err != nil {
+		return nil, nil, c.err
+	}
+	return c.snapshot.Get(key)
+}
+
+// NewIter implements tableReader.
+func (c *commit) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	if <-c.done; c.err != nil {
+		return nil, c.err
+	}
+	return c.snapshot.NewIter(options)
+}
+
+// Close releases the snapshot.
+func (c *commit) Close() error {
+	<-c.done
+	return cmp.Or(c.snapshot.Close(), c.err)
+}
