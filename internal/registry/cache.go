@@ -5,6 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/wuyan-lending/bcr/internal/base/prefetch"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 const (
@@ -29,6 +31,8 @@ type writerCache struct {
 	prefetches   prefetch.Queue
 	decodedSeals []decodedSeal
 	dueClaims    []claimTerms
+	events       []ledger.Event
+	provenEvents registrypb.ProvenEvents
 }
 
 // outcomeGeneration is a set of ids, truncated to 8 bytes, that got their outcome after afterIndex.

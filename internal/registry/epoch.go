@@ -2,10 +2,7 @@ package registry
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -42,16 +39,14 @@ func (s *Store) writeGenesis(db *database) error {
 			return err
 		}
 	}
-	accounts := slices.SortedFunc(maps.Keys(initial.Balances), common.Address.Cmp)
 	var decisionCount uint64
-	for chunk := range slices.Chunk(accounts, genesisRecordSize) {
+	for chunk := range slices.Chunk(sortBalances(initial.Balances), genesisRecordSize) {
 		var record registrypb.FeedRecord
-		for _, account := range chunk {
-			amount := initial.Balances[account]
-			if err := txn.updateBalance(account, funds{}, funds{available: amount}); err != nil {
+		for _, next := range chunk {
+			if err := txn.updateBalance(next.account, funds{}, funds{available: next.amount}); err != nil {
 				return err
 			}
-			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: hexfield.FormatAddress(account), Amount: amount})
+			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: hexfield.FormatAddress(next.account), Amount: next.amount})
 		}
 		decisionCount += uint64(len(chunk))
 		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)

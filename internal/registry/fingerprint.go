@@ -1,9 +1,9 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -26,11 +26,32 @@ type Fingerprint string
 // ComputeFingerprint returns the fingerprint that peers compare. It has the chain id only once the file has one, because
 // an upgrade adds it to one replica at a time.
 func ComputeFingerprint(initial *genesis.Genesis) Fingerprint {
-	fingerprint := hashInitialState(initial)
-	if initial.Source.ChainID != 0 {
-		fingerprint += formatChainField(initial)
+	if initial.Source.ChainID == 0 {
+		return hashInitialState(initial)
 	}
-	return fingerprint
+	return hashInitialState(initial) + formatChainField(initial)
+}
+
+// GetFingerprint returns the ComputeFingerprint of Config.Genesis, which takes seconds for millions of balances.
+func (s *Store) GetFingerprint() Fingerprint { return s.fingerprint }
+
+type initialBalance struct {
+	account common.Address
+	amount  uint64
+}
+
+func sortBalances(balances map[common.Address]uint64) []initialBalance {
+	sorted := make([]initialBalance, 0, len(balances))
+	for account, amount := range balances {
+		sorted = append(sorted, initialBalance{account, amount})
+	}
+	slices.SortFunc(sorted, func(left, right initialBalance) int {
+		if order := cmp.Compare(readNumber(left.account[:], 0), readNumber(right.account[:], 0)); order != 0 {
+			return order
+		}
+		return left.account.Cmp(right.account)
+	})
+	return sorted
 }
 
 func formatChainField(initial *genesis.Genesis) Fingerprint {
@@ -41,15 +62,17 @@ func formatChainField(initial *genesis.Genesis) Fingerprint {
 func hashInitialState(initial *genesis.Genesis) Fingerprint {
 	source := initial.Source.ToProto(initial.Attestors)
 	source.ChainId = 0
-	var balances, series []byte
-	for _, account := range slices.SortedFunc(maps.Keys(initial.Balances), common.Address.Cmp) {
-		balances = appendNumbers(append(balances, account[:]...), initial.Balances[account])
+	balances := sha256.New()
+	var series, pair []byte
+	for _, next := range sortBalances(initial.Balances) {
+		pair = appendNumbers(append(pair[:0], next.account[:]...), next.amount)
+		balances.Write(pair)
 	}
 	for _, definition := range initial.Series {
 		series = protowire.AppendBytes(series, appendMessage(nil, definition.ToProto()))
 	}
 	return Fingerprint(fmt.Sprintf("registry_id=%.8x,source=%.8x,balances=%.8x,limits=%.8x,sweep=%.8x,series=%.8x,designated_accounts=%.8x",
-		sha256.Sum256(initial.RegistryID[:]), sha256.Sum256(appendMessage(nil, source)), sha256.Sum256(balances),
+		sha256.Sum256(initial.RegistryID[:]), sha256.Sum256(appendMessage(nil, source)), balances.Sum(nil),
 		sha256.Sum256(appendMessage(nil, initial.Limits.ToProto())), sha256.Sum256(appendMessage(nil, initial.Sweep.ToProto())),
 		sha256.Sum256(series), sha256.Sum256(appendMessage(nil, initial.DesignatedAccounts.ToProto()))))
 }
@@ -77,7 +100,8 @@ func (f Fingerprint) CheckPeer(peerFingerprint []byte) error {
 
 // checkGenesis returns an error unless the configured genesis has the fingerprint original. It may add the chain id.
 func (s *Store) checkGenesis(original Fingerprint) error {
-	if names := original.listDifferences(hashInitialState(s.config.Genesis) + formatChainField(s.config.Genesis)); len(names) > 0 {
+	if names := original.listDifferences(s.fingerprint + formatChainField(s.config.Genesis)); len(names) > 0 {
+		names = slices.Compact(names) // The chain id may be there twice.
 		return apierror.New(apierror.WrongRegistry, "the genesis file differs in %s from the one that created the state in %s: "+
 			"restore the file, and change a running registry with the operator's commands", strings.Join(names, ", "), s.directory.Path)
 	}
@@ -95,7 +119,7 @@ func (s *Store) openWithGenesis() error {
 	switch {
 	case err != nil:
 	case stored != "":
-		if err = s.checkGenesis(Fingerprint(stored)); err == nil && Fingerprint(stored) != ComputeFingerprint(s.config.Genesis) {
+		if err = s.checkGenesis(Fingerprint(stored)); err == nil && Fingerprint(stored) != s.fingerprint {
 			err = s.storeFingerprint()
 		}
 	case current.Number == 0:
@@ -110,7 +134,7 @@ func (s *Store) openWithGenesis() error {
 }
 
 func (s *Store) storeFingerprint() error {
-	return s.directory.MoveMarker(genesisMarkerName, string(ComputeFingerprint(s.config.Genesis)))
+	return s.directory.MoveMarker(genesisMarkerName, string(s.fingerprint))
 }
 
 // openWithoutFingerprint opens a state that is of v0.2.0 or earlier, or has lost its marker, and compares the genesis with what

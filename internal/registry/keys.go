@@ -61,7 +61,7 @@ var loggedTables = [claimlog.KindCount]table{
 type walletSection byte
 
 const (
-	matchSection walletSection = iota + 1 // see makeMatchKey
+	matchSection walletSection = iota + 1 // see appendMatchKey
 	lossSection                           // sequence -> (), for each claim on the wallet that is refuted, void or disproved
 )
 

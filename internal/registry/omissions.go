@@ -49,7 +49,7 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 
 // recordOmission indexes a proven event that target omits, and removes target from the coverage of its series.
 func (t *transaction) recordOmission(target storedClaim, event *ledger.Event) error {
-	if err := t.putMatches(target.record, []ledger.Event{*event}); err != nil || !target.isInSeries() {
+	if err := t.putMatches(target.record, []ledger.Event{*event}, [][]byte{event.AppendPacked(nil)}); err != nil || !target.isInSeries() {
 		return err
 	}
 	isRemoved, err := t.removeSeriesClaim(target)

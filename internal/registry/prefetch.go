@@ -12,36 +12,35 @@ const prefetchedClaimCount = 32
 // prefetchSeals loads the first words of the tables that applying seals will read and write.
 func (t *transaction) prefetchSeals(seals []decodedSeal) {
 	queue, index := &t.cache.prefetches, t.database.claims.Index
+	addresses := make([]common.Address, 0, 2*prefetchedClaimCount)
 	for i := range seals {
 		record := &seals[i].record
-		account := getAccount(record)
 		index.PrefetchKey(queue, claimlog.HashID(getID(record)))
-		t.prefetchAddress(account)
+		addresses = append(addresses, getAccount(record))
 		if subject := getSubject(record); subject != nil {
-			if t.prefetchVersions(HashWallet(*subject)); *subject != account {
-				t.prefetchAddress(*subject)
+			if t.prefetchVersions(HashWallet(*subject)); *subject != getAccount(record) {
+				addresses = append(addresses, *subject)
 			}
 		}
 	}
-	queue.LoadWords()
+	for _, address := range addresses {
+		index.PrefetchKey(queue, claimlog.HashAddress(address))
+	}
+	t.database.addresses.PrefetchRows(queue, addresses)
 }
 
-func (t *transaction) prefetchAddress(address common.Address) {
-	t.addresses.PrefetchRow(&t.cache.prefetches, address)
-	t.database.claims.Index.PrefetchKey(&t.cache.prefetches, claimlog.HashAddress(address))
+// prefetchSettlements is prefetchSeals for the finalization of claims.
+func (t *transaction) prefetchSettlements(claims []claimTerms) {
+	accounts := make([]common.Address, 0, prefetchedClaimCount)
+	for i := range claims {
+		accounts = append(accounts, claims[i].account)
+		t.prefetchVersions(claims[i].walletSlots)
+	}
+	t.database.addresses.PrefetchRows(&t.cache.prefetches, accounts)
 }
 
 func (t *transaction) prefetchVersions(slots WalletSlots) {
 	for _, slot := range slots {
 		t.cache.prefetches.AddUint64(&t.database.walletVersions[slot][CoverageGain])
 	}
-}
-
-// prefetchSettlements is prefetchSeals for the finalization of claims.
-func (t *transaction) prefetchSettlements(claims []claimTerms) {
-	for i := range claims {
-		t.addresses.PrefetchRow(&t.cache.prefetches, claims[i].account)
-		t.prefetchVersions(claims[i].walletSlots)
-	}
-	t.cache.prefetches.LoadWords()
 }

@@ -8,6 +8,9 @@ import "sync/atomic"
 type Queue struct {
 	narrow []*atomic.Uint32
 	wide   []*atomic.Uint64
+	bytes []*byte
+	// sum keeps the compiler from removing the loads of bytes.
+	sum byte
 }
 
 // AddUint32 queues word.
@@ -15,6 +18,9 @@ func (q *Queue) AddUint32(word *atomic.Uint32) { q.narrow = append(q.narrow, wor
 
 // AddUint64 queues word.
 func (q *Queue) AddUint64(word *atomic.Uint64) { q.wide = append(q.wide, word) }
+
+// AddByte queues a byte that no other goroutine writes.
+func (q *Queue) AddByte(target *byte) { q.bytes = append(q.bytes, target) }
 
 // LoadWords reads the queued words, and empties q.
 func (q *Queue) LoadWords() {
@@ -24,7 +30,11 @@ func (q *Queue) LoadWords() {
 	for _, word := range q.wide {
 		word.Load()
 	}
+	for _, target := range q.bytes {
+		q.sum += *target
+	}
+	clear(q.bytes)
 	clear(q.narrow) // A pointer would keep its table from being collected.
 	clear(q.wide)
-	q.narrow, q.wide = q.narrow[:0], q.wide[:0]
+	q.narrow, q.wide, q.bytes = q.narrow[:0], q.wide[:0], q.bytes[:0]
 }

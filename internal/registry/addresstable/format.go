@@ -24,7 +24,11 @@ type Row struct {
 	HasLoss             bool
 }
 
-const rowWordCount = 5
+const (
+	rowWordCount = 5
+	// maxRowBytes bounds the encoding of a row, so that its size is a varint of one byte.
+	maxRowBytes = 127
+)
 
 func (r *Row) packWords() [rowWordCount]uint64 {
 	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount)}
@@ -38,12 +42,14 @@ func unpackRow(words [rowWordCount]uint64) Row {
 	return Row{words[0], words[1], words[2], words[3], uint32(words[4]), words[4]>>32 != 0}
 }
 
-// appendEncoded appends less than 128 bytes.
 func (r *Row) appendEncoded(dst []byte) []byte {
 	message := registrypb.AddressRow{
 		Available: r.Available, Escrowed: r.Escrowed, LastSequence: r.LastSequence, TopicFilter: r.TopicFilter, UngroupedCount: r.UngroupedCount, HasLoss: r.HasLoss,
 	}
-	return registrypb.AppendEncoded(dst, &message)
+	// Through registrypb.AppendEncoded, message would be allocated.
+	dst = slices.Grow(dst, maxRowBytes)
+	size, _ := message.MarshalToVT(dst[len(dst):cap(dst)]) // A message of numbers cannot fail.
+	return dst[:len(dst)+size]
 }
 
 func decodeRow(value []byte) (Row, error) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 // Base is the part of pebble.Reader through which a Version reads the base rows.
@@ -52,16 +51,6 @@ func (v *Version) GetRow(base Base, address common.Address) (Row, error) {
 	}
 	defer closer.Close()
 	return decodeRow(value)
-}
-
-// PrefetchRow queues the words with which GetRow begins.
-func (v *Version) PrefetchRow(queue *prefetch.Queue, address common.Address) {
-	hash := hashAddress(address)
-	for _, next := range v.deltas {
-		queue.AddUint32(next.getSlot(hash))
-	}
-	queue.AddUint64(&v.cache.getSlot(hash).header)
-	queue.AddUint64(&v.cache.getSlot(hash + 1).header)
 }
 
 // ScanRows calls visit with the base key and value of each row, in key order. They are valid only during the call.

@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/bits"
 	"slices"
 	"strings"
@@ -258,7 +257,9 @@ func (q Query) needsRange(candidates sequenceRange, matchCount int) bool {
 func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	var newer, older []uint64
 	x.tablesMutex.RLock()
-	for i, next := range iterateInOrder(x.tables, query.IsDescending) {
+	for step := range x.tables {
+		i := query.getIndexAt(step, len(x.tables))
+		next := x.tables[i]
 		if len(newer) < query.MaxCount && next.first <= query.LastSequence && (i+1 == len(x.tables) || query.FirstSequence < x.tables[i+1].first) {
 			newer = next.appendMatches(newer, query)
 		}
@@ -274,8 +275,8 @@ func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 
 	x.runsMutex.RLock()
 	defer x.runsMutex.RUnlock()
-	for _, next := range iterateInOrder(x.runs, query.IsDescending) {
-		if query.needsRange(next.sequenceRange, len(older)) {
+	for step := range x.runs {
+		if next := x.runs[query.getIndexAt(step, len(x.runs))]; query.needsRange(next.sequenceRange, len(older)) {
 			if older, err = next.appendMatches(older, query); err != nil {
 				return nil, err
 			}
@@ -287,11 +288,12 @@ func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	return append(older, newer[:min(len(newer), query.MaxCount-len(older))]...), nil
 }
 
-func iterateInOrder[Element any](elements []Element, isDescending bool) iter.Seq2[int, Element] {
-	if isDescending {
-		return slices.Backward(elements)
+// getIndexAt returns the index of the table or run, among count, that q reads at step.
+func (q Query) getIndexAt(step, count int) int {
+	if q.IsDescending {
+		return count - 1 - step
 	}
-	return slices.All(elements)
+	return step
 }
 
 func (x *Index) reportMergeProgress() {
