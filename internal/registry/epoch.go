@@ -2,10 +2,7 @@ package registry
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -21,9 +18,12 @@ const (
 
 // writeGenesis writes the state at commit index 0 into the empty db.
 func (s *Store) writeGenesis(db *database) error {
+	if err := db.openAddressTable(); err != nil {
+		return err
+	}
 	initial := s.config.Genesis
 	txn := beginTransaction(db, state{counters: counters{QueueHead: emptyQueueHead}, settings: &settings{}})
-	defer txn.releaseBuffer()
+	defer txn.discardWrites()
 	*txn.editSettings() = settings{
 		registryID: initial.RegistryID,
 		epoch:      firstEpoch,
@@ -39,32 +39,30 @@ func (s *Store) writeGenesis(db *database) error {
 			return err
 		}
 	}
-	accounts := slices.SortedFunc(maps.Keys(initial.Balances), common.Address.Cmp)
 	var decisionCount uint64
-	for chunk := range slices.Chunk(accounts, genesisRecordSize) {
+	for chunk := range slices.Chunk(sortBalances(initial.Balances), genesisRecordSize) {
 		var record registrypb.FeedRecord
-		for _, account := range chunk {
-			amount := initial.Balances[account]
-			if err := txn.updateBalance(account, funds{}, funds{available: amount}); err != nil {
+		for _, next := range chunk {
+			if err := txn.updateBalance(next.account, funds{}, funds{available: next.amount}); err != nil {
 				return err
 			}
-			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: hexfield.FormatAddress(account), Amount: amount})
+			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: hexfield.FormatAddress(next.account), Amount: next.amount})
 		}
 		decisionCount += uint64(len(chunk))
 		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)
 	}
-	if err := txn.commitWrites(); err != nil {
+	if err := txn.commitAndWait(); err != nil {
 		return err
 	}
 	return db.flushMemTables()
 }
 
 // BeginEpoch durably converts a state that was restored from a backup into the first state of a new cluster. The
-// commit index stays. Watermarks return to 0, and the window of every open claim starts again. With shouldFreeze, the
-// epoch begins frozen.
+// commit index stays. Watermarks return to 0, and the window of every open claim starts again. The backup had every
+// pack, so the state no longer has an archive. With shouldFreeze, the epoch begins frozen.
 func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
-	defer txn.releaseBuffer()
+	defer txn.discardWrites()
 	if epoch <= txn.settings.epoch {
 		return fmt.Errorf("registry epoch %d is not above the backup's epoch %d", epoch, txn.settings.epoch)
 	}
@@ -72,13 +70,16 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	edited.epoch, edited.frozen = epoch, edited.frozen || shouldFreeze
 	edited.watermarks, edited.seriesWatermarks = make([]uint64, len(edited.watermarks)), nil
 	edited.awaitsCheckpoint = true
+	edited.archive, edited.archivedThroughPack, edited.hasArchivedPack, edited.restoredPackCount = nil, 0, false, txn.GetPackCount()
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs
 	txn.resetQueue()
-	if err := txn.commitWrites(); err != nil {
+	view, err := txn.commitWrites()
+	if err != nil {
 		return err
 	}
-	s.publishView(newView(s.database, txn.state))
+	s.publishView(view)
+	s.database.waitForCommit()
 	return s.database.flushMemTables()
 }
 

@@ -36,7 +36,7 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 		return Result{}, err
 	}
 	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: uint64(deadline), Payee: omission.GetPayee(), Omission: proof.ToProto()}
-	if err := t.settleClaims(settlement, target); err != nil {
+	if err := t.settleClaim(settlement, target); err != nil {
 		return Result{}, err
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
@@ -49,7 +49,7 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 
 // recordOmission indexes a proven event that target omits, and removes target from the coverage of its series.
 func (t *transaction) recordOmission(target storedClaim, event *ledger.Event) error {
-	if err := t.putMatches(target.record, []ledger.Event{*event}); err != nil || !target.isInSeries() {
+	if err := t.putMatches(target.record, []ledger.Event{*event}, [][]byte{event.AppendPacked(nil)}); err != nil || !target.isInSeries() {
 		return err
 	}
 	isRemoved, err := t.removeSeriesClaim(target)
@@ -95,13 +95,15 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	if target.isCoverage() {
-		t.removeSpan(target, StageFinal)
+		if err := t.recordCoverageLoss(target); err != nil {
+			return err
+		}
 	}
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return err
 	}
 	if !target.settlement.GetHasLateEvidence() {
-		t.countTransition(target, countDisproof)
+		t.countDisproof(target)
 	}
 	target.settlement.HasLateEvidence = true
 	t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)

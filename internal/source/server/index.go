@@ -45,10 +45,18 @@ func newDividedIndex(served *source.Source, own index.Index) *dividedIndex {
 	return &dividedIndex{ShardSet: index.NewShardSet(parts), source: served, linked: cache.New[[2]ledger.Checkpoint, struct{}](maxLinkedCheckpoints)}
 }
 
+// IsForwarded implements remote.Forwarder.
+func (x *dividedIndex) IsForwarded(scopes []claim.Scope) bool {
+	layout := x.source.Headers.GetLayout()
+	return slices.ContainsFunc(scopes, func(scope claim.Scope) bool {
+		return segment.SelectShard(scope.Subject, layout.ShardCount) != layout.ShardIndex
+	})
+}
+
 // CountEvents implements index.Index.
 func (x *dividedIndex) CountEvents(ctx context.Context, scopes []claim.Scope, results []index.CountResult) {
 	x.ShardSet.CountEvents(ctx, scopes, results)
-	if results = results[:len(scopes)]; hasOneCheckpoint(results) {
+	if results = results[:len(scopes)]; index.HaveOneCheckpoint(results) {
 		return
 	}
 	own, failures := x.source.Index.GetCheckpoint(), map[*ledger.Checkpoint]error{}
@@ -67,16 +75,6 @@ func (x *dividedIndex) CountEvents(ctx context.Context, scopes []claim.Scope, re
 			*result = index.CountResult{Err: err}
 		}
 	}
-}
-
-func hasOneCheckpoint(results []index.CountResult) bool {
-	first := slices.IndexFunc(results, func(result index.CountResult) bool { return result.Err == nil })
-	return !slices.ContainsFunc(results, func(result index.CountResult) bool {
-		if result.Err != nil || result.Checkpoint == results[first].Checkpoint {
-			return false
-		}
-		return result.Checkpoint == nil || results[first].Checkpoint == nil || *result.Checkpoint != *results[first].Checkpoint
-	})
 }
 
 // linkCheckpoints returns an error unless own and other, which is that of a shard, are of one chain.
@@ -136,6 +134,13 @@ func (x *peerIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 
 // ListHeights implements index.Index.
 func (x *peerIndex) ListHeights(ctx context.Context, scope claim.Scope, limit index.Limit) ([]index.HeightCount, error) {
+	response, err := x.peers.ListHeightsInBatch(ctx, x.shardIndex, scope, limit)
+	if err != nil {
+		return nil, err
+	}
+	if blocks, isValid := index.JoinHeightCounts(&scope, response.GetHeights(), response.GetCounts()); response != nil && isValid {
+		return blocks, nil
+	}
 	return shard.CallReplicas(ctx, x.peers, x.shardIndex, 0, func(ctx context.Context, url string) ([]index.HeightCount, error) {
 		return x.clientsByURL[url].ListHeights(ctx, scope, limit)
 	})
