@@ -31,14 +31,14 @@ func (s *senders) admitMessage(from uint64, message *pb.Message) bool {
 		return true
 	}
 	switch body := message.GetBody().(type) {
-	case *pb.Message_Forward, *pb.Message_HandoverRequest:
+	case *pb.Message_Forward, *pb.Message_HandoverRequest, *pb.Message_Deposition:
 		return false
 	case *pb.Message_Fetch:
 		return !slices.Contains(s.core.describeLog().GetRemovedIds(), from)
 	case *pb.Message_FetchReply, *pb.Message_ProbeReply: // The receiver of a reply checks its sender.
 		return true
 	case *pb.Message_Probe:
-		if body.Probe.GetFenceTerm() == 0 {
+		if body.Probe.GetFenceTerm() == 0 && len(body.Probe.GetVoteExclusions()) == 0 {
 			return true
 		}
 	}

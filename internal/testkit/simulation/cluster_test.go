@@ -28,6 +28,7 @@ var smallLimits = core.Limits{
 	PendingBytes:      8 << 10,
 	UnappliedBytes:    4 << 10,
 	ApplyBacklogBytes: 2 << 10,
+	LagBytes:          8 << 10,
 	BatchBytes:        1 << 10,
 	SyncIntervalBytes: 12 << 10,
 	RetainedBytes:     8 << 10,
@@ -44,6 +45,7 @@ type cluster struct {
 	limits            core.Limits
 	diskLatency       time.Duration
 	logWriteDelay     time.Duration
+	stateSyncDelay    time.Duration
 	applyDelay        time.Duration // added to each Apply
 	entryApplyDelay   time.Duration // added for each applied entry
 	readerCount       int           // of each read; with 0, every read goes through the leader
@@ -81,6 +83,7 @@ func newCluster(t *testing.T, seed uint64, voterCount int) *cluster {
 		for _, stopped := range c.hosts {
 			stopped.stopProcess()
 		}
+		*c = cluster{} // The parent test keeps this function reachable, and may run thousands of seeds.
 	})
 	return c
 }
