@@ -97,7 +97,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: A replica has lacked sealed bodies for 15 minutes.
+          summary: A replica has lacked sealed packs for 15 minutes.
       - alert: BcrDiskLow
         expr: bcr_disk_available_bytes < 0.1 * bcr_disk_size_bytes or bcr_disk_available_bytes < 2 * 2 ^ 30
         for: 2m

@@ -58,7 +58,7 @@ type (
 	Status = core.Status
 )
 
-// Bodies repairs the claim bodies, which are replicated outside the log.
+// Bodies repairs the claim bodies, which are replicated outside the log, in packs.
 type Bodies interface {
 	// CopyMissing returns once this replica has the body of every claim applied before the call.
 	CopyMissing(ctx context.Context) error

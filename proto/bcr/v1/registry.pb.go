@@ -4789,7 +4789,7 @@ type GetReplicaStatusResponse struct {
 	ClockMs  uint64     `protobuf:"varint,10,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The header table is complete for this many heights from the source's first height.
 	HeaderCount uint64 `protobuf:"varint,11,opt,name=header_count,json=headerCount,proto3" json:"header_count,omitempty"`
-	// Sealed bodies that this replica has yet to copy.
+	// Packs of sealed bodies that this replica has yet to copy.
 	MissingBodyCount uint64 `protobuf:"varint,12,opt,name=missing_body_count,json=missingBodyCount,proto3" json:"missing_body_count,omitempty"`
 	// The replica's release, as `bcr --version` prints it.
 	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`

@@ -78,9 +78,9 @@ const (
 
 // AdminServiceClient is a client for the bcr.v1.AdminService service.
 type AdminServiceClient interface {
-	// Adds a learner, and promotes it to a voter once it has the log and the bodies.
+	// Adds a learner, and promotes it to a voter once it has the log and the packs.
 	AddReplica(context.Context, *v1.AddReplicaRequest) (*v1.AddReplicaResponse, error)
-	// Removes a replica once the remaining voters have every body.
+	// Removes a replica once the remaining voters have every pack that is not in the archive.
 	RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error)
 	// Refuses every later seal from a gateway, for good.
 	RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error)
@@ -380,9 +380,9 @@ func (c *adminServiceClient) StreamBackup(ctx context.Context, req *v1.StreamBac
 
 // AdminServiceHandler is an implementation of the bcr.v1.AdminService service.
 type AdminServiceHandler interface {
-	// Adds a learner, and promotes it to a voter once it has the log and the bodies.
+	// Adds a learner, and promotes it to a voter once it has the log and the packs.
 	AddReplica(context.Context, *v1.AddReplicaRequest) (*v1.AddReplicaResponse, error)
-	// Removes a replica once the remaining voters have every body.
+	// Removes a replica once the remaining voters have every pack that is not in the archive.
 	RemoveReplica(context.Context, *v1.RemoveReplicaRequest) (*v1.RemoveReplicaResponse, error)
 	// Refuses every later seal from a gateway, for good.
 	RevokeGateway(context.Context, *v1.RevokeGatewayRequest) (*v1.RevokeGatewayResponse, error)
