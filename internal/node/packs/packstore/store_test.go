@@ -279,6 +279,27 @@ func TestAbsenceIsUncertainUntilEverySegmentIsIndexed(t *testing.T) {
 	require.Empty(t, copies)
 }
 
+func TestSegmentsOfAnEarlierReleaseSurviveAPowerLossAtEachStepOfTheUpgrade(t *testing.T) {
+	store, legacyIndex := openStore(t), testDirectory+"/"+legacyIndexDirectory
+	store.putRange(0, 3*recordsPerSegment, 1)
+	require.NoError(t, store.disk.MkdirAll(legacyIndex, 0o700))
+	store.reopenWithoutIndex()
+	for stepCount := range 4 {
+		for range stepCount {
+			_, err := store.IndexNextSegment()
+			require.NoError(t, errors.Join(err, store.FlushIndex()))
+		}
+		crashed := store.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(stepCount), 0))})
+		require.NoError(t, store.Close())
+		store.openFiles(crashed)
+	}
+	store.indexSegments()
+	store.collectFrom(3*recordsPerSegment, 2)
+	store.requireHeld(0, 3*recordsPerSegment)
+	_, err := store.disk.Stat(legacyIndex)
+	require.Error(t, err)
+}
+
 func TestPacksAfterACorruptHeaderAreOfferedButNotCounted(t *testing.T) {
 	store := openStore(t)
 	store.putRange(0, 2, 1)
