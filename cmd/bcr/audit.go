@@ -62,6 +62,9 @@ func formatAuditReport(report *cliv1.AuditReport) string {
 	fmt.Fprintf(&text, "Checked %d decisions: %d claims, %d settlements, %d bodies, %d accounts, total supply %d\n",
 		report.GetDecisionCount(), report.GetClaimCount(), report.GetSettlementCount(), report.GetBodyCount(),
 		report.GetAccountCount(), report.GetTotalSupply())
+	if count := report.GetUnsignedCount(); count > 0 {
+		fmt.Fprintf(&text, "%d claims and transfers of an earlier release have no stored signature\n", count)
+	}
 	if len(report.GetStateHashes()) == 0 {
 		text.WriteString("State hashes are not compared without --token-file\n")
 	}

@@ -135,7 +135,7 @@ func newBookLoad(b *testing.B) *bookLoad {
 		l.template = *l.state.BuildSeal(statement)
 		l.state.MustApply(l.state.EncodeSeals(&l.template))
 	}
-	l.template.FilterKnown, l.template.KeepUntilIndex, l.template.InlineBody = true, math.MaxUint64, nil
+	l.template.FilterKnown = true
 	l.template.Gateway, l.template.Members = registry.Gateway{ID: 1, RegistryEpoch: 1}, claim.VerifiedMembers{}
 	return l
 }

@@ -24,9 +24,9 @@ func applyRandomCommands(t *rapid.T, state *registrytest.Registry) {
 			statement := state.NewClaim(0, 20)
 			statement.WindowMs = rapid.Uint64Range(100, 1000).Draw(t, "window")
 			seals = append(seals, state.BuildSeal(statement, rapid.SliceOfN(positions, 0, 2).Draw(t, "omitted")...))
-			state.Apply(registry.EncodeSeal(seals[len(seals)-1]))
+			state.Apply(state.EncodeSeals(seals[len(seals)-1]))
 		},
-		"retry":    func(*rapid.T) { state.Apply(registry.EncodeSeal(drawSeal())) },
+		"retry":    func(*rapid.T) { state.Apply(state.EncodeSeals(drawSeal())) },
 		"refute":   func(t *rapid.T) { state.Refute(drawSeal(), positions.Draw(t, "position")) },
 		"evidence": func(t *rapid.T) { state.SubmitEvidence(drawSeal(), positions.Draw(t, "position")) },
 		"tick":     func(t *rapid.T) { state.AdvanceClock(100 * rapid.Uint64Range(0, 8).Draw(t, "credit")) },
@@ -102,7 +102,7 @@ func TestReplayedEntriesAreSkipped(t *testing.T) {
 func FuzzApplyCommand(f *testing.F) {
 	seeds := newRegistry(f, enableSweepQuorum)
 	seal := seeds.Seal(seeds.NewClaim(0, 20), firstEvent)
-	f.Add(registry.EncodeSeal(seeds.BuildSeal(seeds.NewClaim(0, 20))))
+	f.Add(seeds.EncodeSeals(seeds.BuildSeal(seeds.NewClaim(0, 20))))
 	f.Add(seeds.EncodeRefutation(seal, watcher, firstEvent))
 	f.Add(registry.EncodeEvidence(seal.ID, seeds.Chain.ProveEvent(firstEvent, 20)))
 	f.Add(encodeTransfer(seeds, watcher, 1))

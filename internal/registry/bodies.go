@@ -6,34 +6,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
-	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
-
-// maxBodyScanCount is the number of claims that one ListExternalBodies call examines.
-const maxBodyScanCount = 4096
 
 // Body locates the members of a sealed claim.
 type Body struct {
 	ClaimID, MembersRoot common.Hash
 	MemberCount          uint32
-	// External reports that the body is in the body store.
-	External bool
-	// Inline is Seal.InlineBody.
+	// Inline is the body of a claim that rules versions 0 to 4 carried in the log.
 	Inline []byte
 	// Pack has the number 0 unless it holds the body. Offset and Size are the Seal's BodyOffset and BodySize.
 	Pack         Pack
 	Offset, Size uint32
-}
-
-func describeBody(record *registrypb.Claim) Body {
-	return Body{
-		ClaimID:     getID(record),
-		MembersRoot: getMembersRoot(record),
-		MemberCount: record.GetMemberCount(),
-		External:    record.GetHasExternalBody(),
-		Offset:      record.GetBodyOffset(),
-		Size:        record.GetBodySize(),
-	}
 }
 
 // GetBody returns the body of the claim with sequence.
@@ -42,29 +25,19 @@ func (v *View) GetBody(sequence Sequence) (Body, error) {
 	if err != nil {
 		return Body{}, err
 	}
-	body := describeBody(record)
+	body := Body{
+		ClaimID: getID(record), MembersRoot: getMembersRoot(record), MemberCount: record.GetMemberCount(), Offset: record.GetBodyOffset(), Size: record.GetBodySize(),
+	}
 	if number := PackNumber(record.GetPackNumber()); number != 0 {
 		packs, err := v.ListPacks(number-1, 1)
 		if len(packs) == 0 {
 			return Body{}, cmp.Or(err, v.database.recordCorruption("pack %d of claim %d is missing", number, sequence))
 		}
 		body.Pack = packs[0]
-	} else if body.MemberCount > 0 && !body.External {
+	} else if body.MemberCount > 0 {
 		body.Inline, err = v.getClaimValue(claimlog.InlineBodies, sequence)
 	}
 	return body, err
-}
-
-// ListExternalBodies examines a bounded number of claims after afterSequence. It returns their external bodies
-// and the last sequence examined, which is afterSequence if there are no more claims.
-func (v *View) ListExternalBodies(afterSequence Sequence) (bodies []Body, lastSequence Sequence, err error) {
-	lastSequence = afterSequence
-	err = v.scanRecords(afterSequence+1, maxBodyScanCount, func(sequence Sequence, record *registrypb.Claim) {
-		if lastSequence = sequence; record.GetHasExternalBody() {
-			bodies = append(bodies, describeBody(record))
-		}
-	})
-	return bodies, lastSequence, err
 }
 
 // HasRevokedCheckpoint reports whether an unfreeze has revoked the checkpoint under which the members of the claim

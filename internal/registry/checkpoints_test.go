@@ -91,7 +91,7 @@ func TestConflictNeedsTwoDifferentCheckpointsAtOneHeight(t *testing.T) {
 
 func TestFreezeStopsTheClockSealsAndRefutations(t *testing.T) {
 	state := newRegistry(t)
-	sealed, refused := state.Seal(state.NewClaim(0, 20), firstEvent), registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 9)))
+	sealed, refused := state.Seal(state.NewClaim(0, 20), firstEvent), state.EncodeSeals(state.BuildSeal(state.NewClaim(0, 9)))
 	require.True(t, state.MustApply(registry.EncodeCheckpoint(state.SignFork(11), nil)).Frozen)
 
 	state.AdvanceClock(10 * windowMs)
@@ -136,7 +136,7 @@ func TestUnfreezeVoidsExactlyTheOpenClaimsOnRevokedCheckpoints(t *testing.T) {
 
 	require.Equal(t, statusVoid, state.GetClaim(revoked.ID).GetStatus())
 	require.Equal(t, supply-bond, state.GetBalance(borrower).GetAvailable())
-	requireRefusal(t, apierror.HeadersMissing, state.Apply(registry.EncodeSeal(delayed)))
+	requireRefusal(t, apierror.HeadersMissing, state.Apply(state.EncodeSeals(delayed)))
 	require.Nil(t, state.Refute(valid, firstEvent).Err)
 }
 

@@ -14,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
@@ -113,12 +111,7 @@ func TestStateOfEachReleaseSurvivesItsUpgradeAndGainsClaims(t *testing.T) {
 	for _, directory := range directories {
 		t.Run(filepath.Base(directory), func(t *testing.T) {
 			t.Parallel()
-			document, err := genesis.Load(filepath.Join(directory, "genesis.json"))
-			require.NoError(t, err)
-			useGenesis, released := func(config *registry.Config) { config.Genesis = document }, vfs.NewCrashableMem()
-			_, err = vfs.Clone(vfs.Default, released, filepath.Join(directory, "data"), "/data", vfs.CloneSync)
-			require.NoError(t, err)
-			require.NoError(t, filesystem.SyncDirectory(released.OpenDir, "/"))
+			released, useGenesis := loadReleasedData(t, directory)
 			fs, stopRecording := recordPowerLosses(released, 1, 1)
 			state := registrytest.New(t, useFS(fs), useGenesis)
 			releasedHash := hashState(t, state)

@@ -34,10 +34,10 @@ func TestApplyChecksWhatAGatewayVerifiedAgainst(t *testing.T) {
 			}
 			edited := buildSeal()
 			test.edit(edited)
-			requireRefusal(t, test.reason, state.Apply(registry.EncodeSeal(edited)))
+			requireRefusal(t, test.reason, state.Apply(state.EncodeSeals(edited)))
 			require.Zero(t, state.View().LastSequence())
 
-			state.MustApply(registry.EncodeSeal(buildSeal()))
+			state.MustApply(state.EncodeSeals(buildSeal()))
 			require.Equal(t, statusOpen, state.GetClaim(edited.ID).GetStatus(), "the refusal must not be stored")
 		})
 	}

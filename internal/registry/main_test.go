@@ -60,7 +60,7 @@ func newRegistryWithRules(t registrytest.TB, rulesVersion uint32, edits ...func(
 func sealEmptyClaims(state *registrytest.Registry, count int) {
 	entries := make([]statemachine.Entry, count)
 	for i := range entries {
-		entries[i].Command = registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 0)))
+		entries[i].Command = state.EncodeSeals(state.BuildSeal(state.NewClaim(0, 0)))
 	}
 	state.Append(entries...)
 }

@@ -38,6 +38,7 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 	}
 	hasUsedV020, v020Err := hasUsedVersion(policy.DateV020)
 	hasUsedV030, v030Err := hasUsedVersion(policy.DateV030)
+	hasUsedV040, v040Err := hasUsedVersion(policy.DateV040)
 	hasUsedV050, v050Err := hasUsedVersion(policy.DateV050)
 	date, hasClaims := policy.DateV040, r.counters.LastSequence > 0
 	switch {
@@ -47,10 +48,10 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 		date = policy.DateV020
 	case hasClaims:
 		date = policy.DateV030
-	case hasUsedV050: // Only a series of the genesis can have registered it, because any command records the date first.
+	case hasUsedV050, !hasUsedV040 && rulesVersion >= 5: // Only a series of the genesis can have registered a filter, because any command records the date first.
 		date = policy.DateV050
 	}
-	return date, cmp.Or(v020Err, v030Err, v050Err)
+	return date, cmp.Or(v020Err, v030Err, v040Err, v050Err)
 }
 
 // recordPolicyDate must precede each command that can change the result of inferPolicyDate.

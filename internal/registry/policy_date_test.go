@@ -37,7 +37,7 @@ func TestRegistryKeepsThePolicyDateOfItsRelease(t *testing.T) {
 		hasSeries    bool
 		expected     string
 	}{
-		"new, without a series in its genesis":     {nil, false, policy.DateV040},
+		"new, without a series in its genesis":     {nil, false, policy.DateV050},
 		"v0.2.0, or v0.3.0 without its own claims": {[]string{policy.DateV020}, false, policy.DateV030},
 		"v0.3.0":                {[]string{policy.DateV030}, false, policy.DateV030},
 		"v0.2.0, then v0.3.0":   {[]string{policy.DateV020, policy.DateV030}, false, policy.DateV030},

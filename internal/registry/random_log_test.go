@@ -1,9 +1,15 @@
 package registry_test
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
@@ -73,5 +79,99 @@ func TestBatchesOfOneSealGiveTheAnswersOfRulesVersion4(t *testing.T) {
 				requireReleasedDigests(t, seed, applyRandomLog(t, seed, rulesVersions, useSmallCache))
 			})
 		}
+	}
+}
+
+// applyBatchedLog returns a log that begins under rules version 4, and continues with batches of several seals.
+func applyBatchedLog(t *testing.T, seed uint64, stepCount int, edits ...func(*registry.Config)) *registrytest.RandomLog {
+	log := registrytest.NewRandomLog(t, seed, 4, edits...)
+	log.ApplySteps(stepCount / 5)
+	log.RulesVersion, log.MaxBatchSize = statemachine.RulesVersion, 10
+	log.ApplySteps(stepCount - stepCount/5)
+	return log
+}
+
+// replayLog applies entries under their own rules versions, in one batch.
+func replayLog(t *testing.T, state *registrytest.Registry, entries []statemachine.Entry) {
+	_, err := state.Store.Apply(entries, statemachine.Applied{Index: entries[len(entries)-1].Index})
+	require.NoError(t, err)
+}
+
+func TestStateDependsOnNeitherCachesNorRestartsNorSnapshots(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			log, random := applyBatchedLog(t, seed, 600), rand.New(rand.NewPCG(seed, 1))
+			replica := registrytest.New(t, registrytest.FundRandomWallets, useSmallCache)
+			for remaining := log.Log; len(remaining) > 0; {
+				count := min(1+random.IntN(40), len(remaining))
+				replayLog(t, replica, remaining[:count])
+				switch remaining = remaining[count:]; random.IntN(12) {
+				case 0:
+					replica.Restart(func() {})
+				case 1:
+					require.NoError(t, replica.Store.RestoreSnapshot(bytes.NewReader(writeSnapshot(t, replica))))
+				}
+			}
+			require.Equal(t, hashState(t, log.Registry), hashState(t, replica))
+			require.Equal(t, log.DigestReads(log.Registry), log.DigestReads(replica))
+		})
+	}
+}
+
+func TestPowerLossDuringARandomLogLeavesAnExactEarlierState(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			log := applyBatchedLog(t, seed, 300)
+			fs, stopRecording := recordPowerLosses(vfs.NewCrashableMem(), seed, 20)
+			state := registrytest.New(t, registrytest.FundRandomWallets, useSmallCache, useFS(fs))
+			reference := registrytest.New(t, registrytest.FundRandomWallets)
+			hashesByIndex := map[registry.CommitIndex]common.Hash{0: hashState(t, reference)}
+			for i, batch := range slices.Collect(slices.Chunk(log.Log, 12)) {
+				replayLog(t, reference, batch)
+				hashesByIndex[reference.View().CommitIndex()] = hashState(t, reference)
+				if replayLog(t, state, batch); i%10 == 9 {
+					require.NoError(t, state.Store.Sync())
+				}
+			}
+			recoveredIndexes := make(map[registry.CommitIndex]bool)
+			for _, crashed := range stopRecording() {
+				recovered := registrytest.New(t, registrytest.FundRandomWallets, useSmallCache, useFS(crashed))
+				requireNoQuarantine(t, crashed)
+				recoveredIndexes[recovered.View().CommitIndex()] = true
+				require.Equal(t, hashesByIndex[recovered.View().CommitIndex()], hashState(t, recovered))
+				replayLog(t, recovered, log.Log)
+				require.Equal(t, hashState(t, log.Registry), hashState(t, recovered))
+			}
+			require.Greater(t, len(recoveredIndexes), 3)
+		})
+	}
+}
+
+func TestViewKeepsItsAnswersWhileLaterEntriesAreApplied(t *testing.T) {
+	t.Parallel()
+	log := applyBatchedLog(t, 1, 400)
+	state, reference := registrytest.New(t, registrytest.FundRandomWallets, useSmallCache), registrytest.New(t, registrytest.FundRandomWallets)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	var retained []*registry.View
+	var expected []common.Hash
+	for part := range slices.Chunk(log.Log, len(log.Log)/6) {
+		for batch := range slices.Chunk(part, 9) {
+			replayLog(t, state, batch)
+		}
+		view, err := state.Store.View()
+		require.NoError(t, err)
+		defer view.Release()
+		concurrent := make(chan common.Hash, 1)
+		readers.Go(func() { concurrent <- log.DigestView(view) }) // It begins before the last commit has finished.
+		replayLog(t, reference, part)
+		digest := log.DigestReads(reference)
+		retained, expected = append(retained, view), append(expected, digest)
+		defer func() { require.Equal(t, digest, <-concurrent) }()
+	}
+	for i, view := range retained {
+		require.Equal(t, expected[i], log.DigestView(view))
 	}
 }

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -84,7 +85,7 @@ func TestArchivedPackNeedsTheCurrentArchiveAndThenFixesItsURL(t *testing.T) {
 	state := newRegistry(t)
 	sealFromArchive := func(urlIndex registry.CommitIndex) registry.Result {
 		pack := &registry.PackReference{Name: common.Hash{1}, Size: 1000, ArchiveIndex: urlIndex}
-		return state.MustApply(registry.EncodeSealBatch(pack, []*registry.Seal{buildPackedSeal(state, 1)})).Seals[0]
+		return state.Apply(registry.EncodeSealBatch(pack, []*registry.Seal{buildPackedSeal(state, 1)}))
 	}
 	requireRefusal(t, apierror.InvalidArgument, state.Apply(registry.EncodeSetArchive("", true)))
 	replacedIndex := state.MustApply(registry.EncodeSetArchive("file:///replaced", true)).CommitIndex
@@ -102,6 +103,22 @@ func TestArchivedPackNeedsTheCurrentArchiveAndThenFixesItsURL(t *testing.T) {
 	state.MustApply(registry.EncodeVerifiedPacks(urlIndex, 0))
 	state.Restart(func() {})
 	require.Equal(t, registry.Archive{URL: "file:///current", AllowsEviction: true, URLIndex: urlIndex, VerifiedPackNumber: 1}, state.View().GetArchive())
+}
+
+func TestRestoreFromABackupEndsTheRelianceOnTheArchive(t *testing.T) {
+	state := newRegistry(t)
+	sealFromNewArchive := func() {
+		urlIndex := state.MustApply(registry.EncodeSetArchive(fmt.Sprint("file:///", state.View().Epoch()), true)).CommitIndex
+		state.MustApply(registry.EncodeSealBatch(&registry.PackReference{Size: 1000, ArchiveIndex: urlIndex}, []*registry.Seal{buildPackedSeal(state, 1)}))
+	}
+	sealFromNewArchive()
+	require.NoError(t, state.Store.BeginEpoch(2, false))
+	require.Zero(t, state.View().GetArchive())
+	sealFromNewArchive()
+	state.Restart(func() {})
+	packs := listPacks(t, state)
+	require.False(t, packs[0].IsArchived)
+	require.True(t, packs[1].IsArchived)
 }
 
 func TestBatchHasALimitedSealCount(t *testing.T) {

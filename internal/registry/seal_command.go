@@ -39,14 +39,6 @@ type Seal struct {
 	FirstUnseenSequence Sequence
 	// BodyOffset and BodySize locate the body of a claim with members in the pack of its batch.
 	BodyOffset, BodySize uint32
-
-	// Only EncodeSeal reads the remaining fields.
-
-	// InlineBody is stored as it is. It is empty if the claim has no members or its body is external.
-	InlineBody []byte
-	// These are as in PackReference, for an external body.
-	KeepUntilIndex, ConfigurationIndex CommitIndex
-	Term                               uint64
 }
 
 // listEvents returns the members that the match index gets.
@@ -134,19 +126,4 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 		batch.Seals[i] = registrypb.AppendEncoded(nil, message)
 	}
 	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
-}
-
-// EncodeSeal returns the command by which rules versions 0 to 4 seal one claim.
-func EncodeSeal(seal *Seal) []byte {
-	context := buildContext(seal)
-	message := &registrypb.SingleSeal{
-		Claim: buildRecord(seal), IsAllWallet: seal.Claim.IsAllWallet(),
-		RegistryId: context.GetRegistryId(), SourceId: context.GetSourceId(), FilterHash: context.GetFilterHash(), Filter: context.GetFilter(),
-		GatewayVerification: context.GetGatewayVerification(),
-		Positions:           seal.Members.Positions, Events: seal.packEvents(), InlineBody: seal.InlineBody,
-		AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence),
-		KeepUntilIndex: uint64(seal.KeepUntilIndex), Term: seal.Term, ConfigurationIndex: uint64(seal.ConfigurationIndex),
-	}
-	message.Claim.HasExternalBody = seal.Claim.MemberCount > 0 && len(seal.InlineBody) == 0
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SingleSeal{SingleSeal: message}})
 }

@@ -21,8 +21,8 @@ func TestConcurrentConditionalSealsLockOneBond(t *testing.T) {
 		return seal
 	}
 	subject := common.Address{1}
-	first := registry.EncodeSeal(buildSeal(subject, 1))
-	results := state.Append(statemachine.Entry{Command: first}, statemachine.Entry{Command: registry.EncodeSeal(buildSeal(subject, 1))})
+	first := state.EncodeSeals(buildSeal(subject, 1))
+	results := state.Append(statemachine.Entry{Command: first}, statemachine.Entry{Command: state.EncodeSeals(buildSeal(subject, 1))})
 	require.Nil(t, results[0].Err)
 	requireRefusal(t, apierror.Superseded, results[1])
 	require.True(t, results[1].Err.Stored)
@@ -36,6 +36,6 @@ func TestConcurrentConditionalSealsLockOneBond(t *testing.T) {
 
 	for _, seal := range []*registry.Seal{buildSeal(common.Address{2}, 1), buildSeal(subject, 0), buildSeal(subject, 2)} {
 		require.NoError(t, state.View().CheckSealCondition(seal))
-		state.MustApply(registry.EncodeSeal(seal))
+		state.MustApply(state.EncodeSeals(seal))
 	}
 }

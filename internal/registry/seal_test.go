@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/singleseal"
 )
 
 func TestSealStoresTheSignedClaimAndEscrowsItsBond(t *testing.T) {
@@ -24,8 +25,8 @@ func TestSealStoresTheSignedClaimAndEscrowsItsBond(t *testing.T) {
 
 		body, err := state.View().GetBody(registry.Sequence(stored.GetSequence()))
 		require.NoError(t, err)
-		require.Equal(t, string(seal.InlineBody), string(body.Inline))
-		require.False(t, body.External)
+		require.Equal(t, statement.MembersRoot, body.MembersRoot)
+		require.Equal(t, statement.MemberCount > 0, body.Pack.Number != 0)
 	}
 	require.Equal(t, 2*bond, state.GetBalance(borrower).GetEscrowed())
 	require.Equal(t, supply-2*bond, state.GetBalance(borrower).GetAvailable())
@@ -53,7 +54,7 @@ func TestRefusedSealLocksNoBond(t *testing.T) {
 			state.Tick(5)
 			seal := state.BuildSeal(state.NewClaim(0, 20))
 			test.edit(seal)
-			result := state.Apply(registry.EncodeSeal(seal))
+			result := state.Apply(state.EncodeSeals(seal))
 			requireRefusal(t, test.reason, result)
 			require.Equal(t, test.isStored, result.Err.Stored)
 			require.Zero(t, state.View().LastSequence())
@@ -64,7 +65,7 @@ func TestRefusedSealLocksNoBond(t *testing.T) {
 
 func TestRepeatedSealLocksOneBond(t *testing.T) {
 	state := newRegistry(t)
-	entry := statemachine.Entry{Command: registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 9)))}
+	entry := statemachine.Entry{Command: state.EncodeSeals(state.BuildSeal(state.NewClaim(0, 9)))}
 	results := append(state.Append(entry, entry), state.Append(entry)...)
 	require.Nil(t, results[0].Err)
 	require.Equal(t, results[0], results[1])
@@ -74,7 +75,7 @@ func TestRepeatedSealLocksOneBond(t *testing.T) {
 
 func TestRepeatedSealIsFoundAfterItLeftTheCache(t *testing.T) {
 	state := newRegistry(t)
-	command := registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 9)))
+	command := state.EncodeSeals(state.BuildSeal(state.NewClaim(0, 9)))
 	first := state.MustApply(command)
 	state.Restart(func() {})
 	require.Equal(t, first, state.Apply(command))
@@ -84,7 +85,7 @@ func TestRetryAfterExpiryReturnsTheStoredResult(t *testing.T) {
 	state := newRegistry(t)
 	statement := state.NewClaim(0, 9)
 	statement.ExpiryClockMs = 10
-	command := registry.EncodeSeal(state.BuildSeal(statement))
+	command := state.EncodeSeals(state.BuildSeal(statement))
 	first := state.MustApply(command)
 	state.AdvanceClock(windowMs)
 	require.Equal(t, first, state.Apply(command))
@@ -96,7 +97,7 @@ func TestSecondClaimOnFundsForOneStaysRefused(t *testing.T) {
 	for i := range entries {
 		statement := state.NewClaim(0, 9)
 		statement.Bond = supply
-		entries[i].Command = registry.EncodeSeal(state.BuildSeal(statement))
+		entries[i].Command = state.EncodeSeals(state.BuildSeal(statement))
 	}
 	results := state.Append(entries...)
 	require.Nil(t, results[0].Err)
@@ -108,26 +109,47 @@ func TestSecondClaimOnFundsForOneStaysRefused(t *testing.T) {
 }
 
 func TestStaleSealIsRefusedAndCanBeRepeated(t *testing.T) {
-	state := newRegistry(t)
-	seal := state.BuildSeal(state.NewClaim(0, 20))
-	seal.InlineBody, seal.Term, seal.ConfigurationIndex = nil, 2, 1
-	seal.KeepUntilIndex = state.View().CommitIndex() + 2
-	command := registry.EncodeSeal(seal)
-	for _, result := range state.Append(
-		statemachine.Entry{Command: command, Term: 3, ConfigurationIndex: 1},
-		statemachine.Entry{Command: command, Term: 2, ConfigurationIndex: 2},
-		statemachine.Entry{Command: command, Term: 2, ConfigurationIndex: 1},
-	) {
-		requireRefusal(t, apierror.StaleSeal, result)
-	}
+	for rulesVersion, encode := range map[uint32]func(*registry.Seal, registry.PackReference) []byte{
+		singleseal.RulesVersion: func(seal *registry.Seal, pack registry.PackReference) []byte {
+			return singleseal.Encode(seal, nil, pack)
+		},
+		statemachine.RulesVersion: func(seal *registry.Seal, pack registry.PackReference) []byte {
+			return registry.EncodeSealBatch(&pack, []*registry.Seal{seal})
+		},
+	} {
+		state := newRegistryWithRules(t, rulesVersion)
+		seal := buildPackedSeal(state, 0)
+		pack := registry.PackReference{Name: seal.ID, Size: seal.BodySize, Term: 2, ConfigurationIndex: 1, KeepUntilIndex: state.View().CommitIndex() + 2}
+		command := encode(seal, pack)
+		for _, result := range state.Append(
+			statemachine.Entry{Command: command, Term: 3, ConfigurationIndex: 1},
+			statemachine.Entry{Command: command, Term: 2, ConfigurationIndex: 2},
+			statemachine.Entry{Command: command, Term: 2, ConfigurationIndex: 1},
+		) {
+			requireRefusal(t, apierror.StaleSeal, result)
+		}
 
-	seal.KeepUntilIndex = state.View().CommitIndex() + 1
-	require.Nil(t, state.Append(statemachine.Entry{Command: registry.EncodeSeal(seal), Term: 2, ConfigurationIndex: 1})[0].Err)
+		pack.KeepUntilIndex = state.View().CommitIndex() + 1
+		require.Nil(t, state.Append(statemachine.Entry{Command: encode(seal, pack), Term: 2, ConfigurationIndex: 1})[0].Err)
+		expected := registry.Pack{Number: 1, Name: seal.ID, Size: seal.BodySize, FirstSequence: 1}
+		if rulesVersion == singleseal.RulesVersion {
+			expected.Size, expected.MembersRoot = 0, seal.Claim.MembersRoot
+		}
+		require.Equal(t, []registry.Pack{expected}, listPacks(t, state))
+	}
+}
+
+func TestInlineBodyOfEarlierRulesStaysInTheState(t *testing.T) {
+	state := newRegistryWithRules(t, singleseal.RulesVersion)
+	seal := state.Seal(state.NewClaim(0, 20))
+	state.RulesVersion = statemachine.RulesVersion
 	state.Seal(state.NewClaim(0, 20))
-	bodies, lastSequence, err := state.View().ListExternalBodies(0)
-	require.NoError(t, err)
-	require.Equal(t, []registry.Body{{ClaimID: seal.ID, MembersRoot: seal.Claim.MembersRoot, MemberCount: 2, External: true}}, bodies)
-	require.EqualValues(t, 2, lastSequence)
+	state.Restart(func() {})
+	for sequence, expected := range map[registry.Sequence][]byte{1: seal.Members.Members, 2: nil} {
+		body, err := state.View().GetBody(sequence)
+		require.NoError(t, err)
+		require.Equal(t, expected, body.Inline)
+	}
 }
 
 func TestSealOmitsARegisteredFilter(t *testing.T) {
@@ -138,13 +160,13 @@ func TestSealOmitsARegisteredFilter(t *testing.T) {
 	seal.FilterKnown, err = state.View().HasFilter(seal.Claim.Filter)
 	require.NoError(t, err)
 	require.True(t, seal.FilterKnown)
-	state.MustApply(registry.EncodeSeal(seal))
+	state.MustApply(state.EncodeSeals(seal))
 }
 
 func TestNewLimitsApplyToLaterSeals(t *testing.T) {
 	state := newRegistry(t)
 	state.MustApply(registry.EncodeLimits(claim.Limits{MinBond: bond + 1, MinWindowMs: 1, MaxWindowMs: windowMs}))
-	requireRefusal(t, apierror.BondOutOfRange, state.Apply(registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 9)))))
+	requireRefusal(t, apierror.BondOutOfRange, state.Apply(state.EncodeSeals(state.BuildSeal(state.NewClaim(0, 9)))))
 }
 
 func TestRepeatedTransferMovesFundsOnce(t *testing.T) {

@@ -63,7 +63,7 @@ func BenchmarkApplyFullSeriesClaim(b *testing.B) {
 			}
 			state.AddBlocks(1, events...)
 		}
-		command := registry.EncodeSeal(state.BuildSeal(state.NewSeriesClaim(state.Chain.Head()-1, state.Chain.Head())))
+		command := state.EncodeSeals(state.BuildSeal(state.NewSeriesClaim(state.Chain.Head()-1, state.Chain.Head())))
 		start := time.Now()
 		state.MustApply(command)
 		durations, state.Log = append(durations, time.Since(start)), nil

@@ -120,7 +120,7 @@ func (m *seriesModel) submitClaim() {
 		sealed.omitted = []ledger.Position{{Height: heights[0]}, {Height: heights[1]}}
 	}
 	sealed.Seal = m.state.BuildSeal(statement, sealed.omitted...)
-	sealed.Result = m.state.Apply(registry.EncodeSeal(sealed.Seal))
+	sealed.Result = m.state.Apply(m.state.EncodeSeals(sealed.Seal))
 	require.Equal(m.t, slices.Contains(valid, heights), sealed.Err == nil, "heights %v: %v", heights, sealed.Err)
 	if sealed.Err == nil {
 		m.claims = append(m.claims, sealed)

@@ -42,7 +42,7 @@ func requireRanges(t *testing.T, state *registrytest.Registry, expected string) 
 }
 
 func submitClaim(state *registrytest.Registry, statement *claim.Claim) registry.Result {
-	return state.Apply(registry.EncodeSeal(state.BuildSeal(statement)))
+	return state.Apply(state.EncodeSeals(state.BuildSeal(statement)))
 }
 
 func reportSeriesSweep(state *registrytest.Registry, watcherIndexes ...int) {

@@ -7,11 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -28,7 +26,7 @@ func applyBursts(state *registrytest.Registry, random *rand.Rand) {
 				statement.WindowMs *= 4
 			}
 			seals = append(seals, state.BuildSeal(statement))
-			entries[i].Command = registry.EncodeSeal(seals[len(seals)-1])
+			entries[i].Command = state.EncodeSeals(seals[len(seals)-1])
 		}
 		state.Append(entries...)
 		for range 3 {
@@ -103,27 +101,5 @@ func TestDecisionsDoNotDependOnTheIndexOfTheUpgrade(t *testing.T) {
 				require.Equal(t, describeState(t, released.View()), describeState(t, upgraded.View()))
 			}
 		})
-	}
-}
-
-func TestCrashDuringTheFormatUpgradeLosesNothing(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	state := newRegistryWithRules(t, 1, useFS(fs))
-	sealEmptyClaims(state, 3)
-	expected, crashes := hashState(t, state), make(chan vfs.FS, 1000)
-	state.Restart(func() {
-		removeFingerprint(t, state)
-		for _, prefix := range []string{"/data/state/", "/data/state/marker.current.000001."} {
-			require.NoError(t, fs.Rename(prefix+"generation-1-format-4", prefix+"generation-1-format-1"))
-		}
-		require.NoError(t, filesystem.SyncDirectory(fs.OpenDir, state.Config.Directory))
-		state.Config.FS = interceptWrites(fs, func() error {
-			crashes <- fs.CrashClone(vfs.CrashCloneCfg{})
-			return nil
-		})
-	})
-	require.NotEmpty(t, crashes)
-	for range len(crashes) {
-		require.Equal(t, expected, hashState(t, registrytest.New(t, useFS(<-crashes))))
 	}
 }

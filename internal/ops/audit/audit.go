@@ -47,6 +47,7 @@ type auditor struct {
 	claimCheckers *errgroup.Group
 	// initialClaimCount is the registry's claim count at the start.
 	initialClaimCount uint64
+	hasSeenSignature  bool
 
 	violationsMutex sync.Mutex
 	report          *cliv1.AuditReport
@@ -178,6 +179,9 @@ func (a *auditor) checkDecision(ctx context.Context, decision *bcrv1.Decision) {
 	}
 	if decision.GetSettlement() != nil {
 		a.report.SettlementCount++
+	}
+	if decision.GetSeal() != nil || decision.GetTransfer() != nil {
+		a.startSignatureCheck(decision)
 	}
 	switch {
 	case decision.GetSeal().GetClaim().GetMemberCount() > 0:

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
@@ -26,6 +28,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/internal/testkit/singleseal"
 	"github.com/wuyan-lending/bcr/ledger"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -98,10 +101,11 @@ func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest
 	return applyTamper(m, &bcrv1.GetClaimResponse{Claim: sealed, Positions: positions}, err)
 }
 
-func (m *mockCluster) GetBody(_ context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+func (m *mockCluster) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
-	body, err := m.view.GetBody(sequence)
-	return applyTamper(m, &bcrv1.GetBodyResponse{Body: bodycodec.CompressMembers(body.Inline)}, err)
+	body, _ := m.view.GetBody(sequence)
+	members, err := registrytest.LoadMembers(ctx, body)
+	return applyTamper(m, &bcrv1.GetBodyResponse{Body: bodycodec.CompressMembers(members)}, err)
 }
 
 func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDecisionsRequest, stream *connect.ServerStream[bcrv1.StreamDecisionsResponse]) error {
@@ -116,21 +120,39 @@ func (m *mockCluster) StreamDecisions(_ context.Context, request *bcrv1.StreamDe
 }
 
 func startMock(t *testing.T, tamper func(proto.Message) error) audit.Config {
-	state := registrytest.New(t)
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	account := crypto.PubkeyToAddress(key.PublicKey)
+	state := registrytest.New(t, func(config *registry.Config) {
+		config.Genesis.Balances = map[common.Address]uint64{account: registrytest.InitialBalance}
+	})
 	transferFunds := func() uint64 {
 		transfer := &claim.Transfer{Authorization: state.NewAuthorization(), Recipient: registrytest.Watcher, Amount: 5}
-		return uint64(state.MustApply(registry.EncodeTransfer(transfer, claim.Signature{})).CommitIndex)
+		transfer.Account = account
+		signature, err := transfer.Sign(key)
+		require.NoError(t, err)
+		return uint64(state.MustApply(registry.EncodeTransfer(transfer, signature)).CommitIndex)
 	}
+	sealClaim := func(statement *claim.Claim, omitted ...ledger.Position) *registry.Seal {
+		statement.Account = account
+		seal := state.BuildSeal(statement, omitted...)
+		seal.Signature, err = statement.Sign(key)
+		require.NoError(t, err)
+		state.MustApply(state.EncodeSeals(seal))
+		return seal
+	}
+	state.RulesVersion = singleseal.RulesVersion // The first claim has no stored signature.
 	state.AddBlocks(3, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
-	unrefuted := state.Seal(state.NewClaim(0, 2), ledger.Position{})
-	state.Refute(state.Seal(state.NewClaim(0, 2), ledger.Position{}), ledger.Position{})
+	unrefuted := sealClaim(state.NewClaim(0, 2), ledger.Position{})
+	state.RulesVersion = statemachine.RulesVersion
+	state.Refute(sealClaim(state.NewClaim(0, 2), ledger.Position{}), ledger.Position{})
 	state.AdvanceClock(registrytest.WindowMs)
 	cluster := &mockCluster{pinIndex: transferFunds(), tamper: tamper}
 	state.SubmitEvidence(unrefuted, ledger.Position{})
 	transferFunds()
 	state.AddBlocks(1)
 	state.AddSeries(3)
-	state.Seal(state.NewSeriesClaim(3, 3))
+	sealClaim(state.NewSeriesClaim(3, 3))
 	state.AddSeries(0)
 	cluster.view = state.View()
 
@@ -177,6 +199,7 @@ func TestCorrectRegistryPasses(t *testing.T) {
 	require.Empty(t, report.GetViolations())
 	require.EqualValues(t, 9, report.GetDecisionCount())
 	require.EqualValues(t, 2, report.GetBodyCount())
+	require.EqualValues(t, 1, report.GetUnsignedCount())
 	require.Equal(t, registrytest.InitialBalance, report.GetTotalSupply())
 	require.Len(t, report.GetStateHashes(), 2)
 }
@@ -273,6 +296,14 @@ func TestEachDefectIsReported(t *testing.T) {
 		"before its window ends":     editDecision(finalizationIndex, func(d *bcrv1.Decision) { d.ClockMs-- }),
 		"does not follow":            editDecision(finalizationIndex, func(d *bcrv1.Decision) { d.Cursor.Ordinal++ }),
 		"it takes":                   editDecision(transferIndex, func(d *bcrv1.Decision) { d.GetTransfer().Amount = registrytest.InitialBalance }),
+		"commit index 3: decision 0 lacks its account's signature": editResponse(func(r *bcrv1.StreamDecisionsResponse) {
+			r.Decisions[firstSealIndex+1].GetSeal().Signature = r.Decisions[transferIndex].GetTransfer().GetSignature()
+		}),
+		"lacks its account's signature":   editDecision(transferIndex, func(d *bcrv1.Decision) { d.GetTransfer().Signature = "" }),
+		"the signed transfer has another": editDecision(transferIndex, func(d *bcrv1.Decision) { d.GetTransfer().Recipient = d.GetTransfer().GetSender() }),
+		"is applied twice": editResponse(func(r *bcrv1.StreamDecisionsResponse) {
+			r.Decisions[finalizationIndex].Kind = r.Decisions[transferIndex].Kind
+		}),
 		"gave no state hash": func(message proto.Message) error {
 			if _, ok := message.(*bcrv1.GetStateHashResponse); ok {
 				return apierror.New(apierror.FailedPrecondition, "no state is pinned")

@@ -32,12 +32,16 @@ type replay struct {
 	claims map[common.Hash]*openClaim
 	// seriesClaims holds the series claims that are open, or final without late evidence.
 	seriesClaims map[common.Hash]seriesClaim
+	transferIDs  map[common.Hash]bool
 	// last is the latest decision, or nil.
 	last *bcrv1.Decision
 }
 
 func newReplay() *replay {
-	return &replay{balances: make(map[string]balance), claims: make(map[common.Hash]*openClaim), seriesClaims: make(map[common.Hash]seriesClaim)}
+	return &replay{
+		balances: make(map[string]balance), claims: make(map[common.Hash]*openClaim), seriesClaims: make(map[common.Hash]seriesClaim),
+		transferIDs: make(map[common.Hash]bool),
+	}
 }
 
 // applyDecision returns an error if decision violates a rule.
@@ -57,6 +61,11 @@ func (r *replay) applyDecision(decision *bcrv1.Decision) error {
 		r.creditAccount(kind.GenesisBalance.GetAccount(), balance{available: kind.GenesisBalance.GetAmount()})
 		return nil
 	case *bcrv1.Decision_Transfer:
+		id := common.HexToHash(kind.Transfer.GetTransferId())
+		if r.transferIDs[id] {
+			return fmt.Errorf("transfer %s is applied twice", id)
+		}
+		r.transferIDs[id] = true
 		amount := balance{available: kind.Transfer.GetAmount()}
 		if err := r.debitAccount(kind.Transfer.GetSender(), amount); err != nil {
 			return err

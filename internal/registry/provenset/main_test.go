@@ -1,6 +1,7 @@
 package provenset_test
 
 import (
+	"context"
 	"flag"
 	"log/slog"
 	"testing"
@@ -58,7 +59,7 @@ func (f *fixture) readMembers(body registry.Body) (claim.Members, error) {
 	if f.missingBodies[body.ClaimID] {
 		return nil, apierror.New(apierror.Unavailable, "the body is missing")
 	}
-	return body.Inline, nil
+	return registrytest.LoadMembers(context.Background(), body)
 }
 
 func (f *fixture) updateSet() {

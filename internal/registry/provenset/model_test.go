@@ -95,7 +95,7 @@ func (m *model) sealClaim(t *rapid.T, statement *claim.Claim) {
 		}
 	}
 	seal := m.BuildSeal(statement, omitted...)
-	if result := m.Apply(registry.EncodeSeal(seal)); result.Err != nil {
+	if result := m.Apply(m.EncodeSeals(seal)); result.Err != nil {
 		require.Nil(t, statement.Subject, "only a series refuses a claim: %v", result.Err)
 		return
 	}

@@ -31,10 +31,7 @@ const (
 
 var liquidation = ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower)
 
-// loadInlineMembers reads a body of registrytest, which is inline and uncompressed.
-func loadInlineMembers(_ context.Context, body registry.Body) (claim.Members, error) {
-	return body.Inline, nil
-}
+var loadInlineMembers = registrytest.LoadMembers
 
 // getVerdict evaluates required for the borrower, by default with the filter of registrytest's claims.
 func getVerdict(t *testing.T, state *registrytest.Registry, required verdict.Policy) *bcrv1.Verdict {

@@ -36,9 +36,12 @@ func clearSignatures(decision *bcrv1.Decision) {
 // DigestResults returns a hash of the result of every command of l.
 func (l *RandomLog) DigestResults() common.Hash { return common.Hash(l.resultDigest.Sum(nil)) }
 
-// DigestReads returns a hash of what state answers about the claims and wallets of l. It does not depend on how they are stored.
-func (l *RandomLog) DigestReads(state *Registry) common.Hash {
-	digest, view := sha256.New(), state.View()
+// DigestReads is DigestView for the current view of state.
+func (l *RandomLog) DigestReads(state *Registry) common.Hash { return l.DigestView(state.View()) }
+
+// DigestView returns a hash of what view answers about the claims and wallets of l. It does not depend on how they are stored.
+func (l *RandomLog) DigestView(view *registry.View) common.Hash {
+	digest := sha256.New()
 	writeResponse := func(response proto.Message, err error) {
 		require.NoError(l.t, err)
 		writeMessage(digest, response)
@@ -46,7 +49,7 @@ func (l *RandomLog) DigestReads(state *Registry) common.Hash {
 	writeMessage(digest, view.GetRegistry())
 	writeMessage(digest, view.GetSupply())
 	writeResponse(view.ListSeries())
-	for _, decision := range state.ListDecisions(nil) {
+	for _, decision := range l.listDecisions(view, nil) {
 		clearSignatures(decision)
 		writeMessage(digest, decision)
 	}

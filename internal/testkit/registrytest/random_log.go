@@ -152,15 +152,15 @@ func (l *RandomLog) listPositions(statement claim.Claim) []ledger.Position {
 	return positions
 }
 
-// buildRandomSeal omits the first event of statement from one seal in four, and gives one body in four no inline copy.
+// buildRandomSeal omits the first event of statement from one seal in four, and makes one body in four external before rules version 5.
 func (l *RandomLog) buildRandomSeal(statement *claim.Claim) *registry.Seal {
 	var omitted []ledger.Position
 	if positions := l.listPositions(*statement); len(positions) > 0 && l.random.IntN(4) == 0 {
 		omitted = positions[:1]
 	}
 	seal := l.BuildSeal(statement, omitted...)
-	if seal.KeepUntilIndex = math.MaxUint64; l.random.IntN(4) == 0 {
-		seal.InlineBody = nil
+	if l.random.IntN(4) == 0 {
+		seal.BodySize = 1
 	}
 	l.seals = append(l.seals, seal)
 	return seal

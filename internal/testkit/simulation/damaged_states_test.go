@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/singleseal"
 )
 
 const quarantinePath = "/state/quarantine"
@@ -51,8 +52,8 @@ func startWithDamagedClaims(t *testing.T, damagedCount int) *cluster {
 	require.NoError(t, c.waitForAnswer(c.proposeCommand(c.hosts[0], core.PriorityNormal, checkpoint)))
 	for range len(c.hosts) + 1 { // A start reads the last body, so that one stays intact.
 		statement := &claim.Claim{Authorization: c.workload.createAuthorization(), Scope: getLedger().scope, Bond: 11, WindowMs: 500, MemberCount: 1}
-		seal := &registry.Seal{ID: statement.ID(), Claim: statement, Checkpoint: getLedger().checkpoint.Checkpoint, InlineBody: make([]byte, bodyBytes)}
-		require.NoError(t, c.waitForAnswer(c.proposeCommand(c.hosts[0], core.PriorityNormal, registry.EncodeSeal(seal))))
+		seal := &registry.Seal{ID: statement.ID(), Claim: statement, Checkpoint: getLedger().checkpoint.Checkpoint}
+		require.NoError(t, c.waitForAnswer(c.proposeCommand(c.hosts[0], core.PriorityNormal, singleseal.Encode(seal, make([]byte, bodyBytes), registry.PackReference{}))))
 	}
 	c.runFor(15 * time.Second) // The log is compacted.
 	for index, damaged := range c.hosts[:damagedCount] {

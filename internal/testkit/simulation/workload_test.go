@@ -80,7 +80,7 @@ func (w *workload) createTransfer() []byte {
 func (w *workload) createSeal() []byte {
 	statement := &claim.Claim{Authorization: w.createAuthorization(), Scope: getLedger().scope, Bond: 11, WindowMs: 500}
 	w.lastClaimID = statement.ID()
-	return registry.EncodeSeal(&registry.Seal{ID: w.lastClaimID, Claim: statement, Checkpoint: getLedger().checkpoint.Checkpoint})
+	return registry.EncodeSealBatch(nil, []*registry.Seal{{ID: w.lastClaimID, Claim: statement, Checkpoint: getLedger().checkpoint.Checkpoint}})
 }
 
 func (w *workload) createRefutation() []byte {

@@ -23,6 +23,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/singleseal"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -110,16 +111,18 @@ func (c *Config) buildRound(roundNumber int, previousIndex registry.CommitIndex)
 		statement.Authorization = claim.Authorization{Account: c.Account, RegistryID: c.Genesis.RegistryID, RegistryEpoch: agingEpoch, ExpiryClockMs: math.MaxInt64}
 		_, _ = source.Read(statement.Salt[:]) // ChaCha8 cannot fail.
 		seal := &registry.Seal{Claim: &statement, Checkpoint: c.Checkpoint.Checkpoint, AbsentAtIndex: previousIndex}
+		var inlineBody []byte
 		if statement.MemberCount > 0 {
-			addMembers(seal, source)
+			inlineBody = addMembers(seal, source)
 		}
 		seal.ID = statement.ID()
-		entries[i].Command = registry.EncodeSeal(seal)
+		entries[i].Command = singleseal.Encode(seal, inlineBody, registry.PackReference{})
 	}
 	return c.appendTick(entries, previousIndex+registry.CommitIndex(len(entries)))
 }
 
-func addMembers(seal *registry.Seal, source *rand.ChaCha8) {
+// addMembers returns an inline body, because the replicas would search for a pack that does not exist.
+func addMembers(seal *registry.Seal, source *rand.ChaCha8) (inlineBody []byte) {
 	drawBytes := func(count uint32) []byte {
 		drawn := make([]byte, count)
 		_, _ = source.Read(drawn) // ChaCha8 cannot fail.
@@ -127,9 +130,9 @@ func addMembers(seal *registry.Seal, source *rand.ChaCha8) {
 	}
 	statement := seal.Claim
 	statement.MembersRoot = common.Hash(drawBytes(common.HashLength))
-	seal.Members.Positions, seal.InlineBody = drawBytes(statement.MemberCount*positionBytesPerMember), []byte{0}
+	seal.Members.Positions, inlineBody = drawBytes(statement.MemberCount*positionBytesPerMember), []byte{0}
 	if bodyBytes := statement.MemberCount * bodyBytesPerMember; bodyBytes <= maxInlineBodyBytes {
-		seal.InlineBody = drawBytes(bodyBytes)
+		inlineBody = drawBytes(bodyBytes)
 	}
 	for logIndex, term := range statement.Filter.Terms() {
 		topics := []common.Hash{term.Topic0, common.BytesToHash(drawBytes(common.AddressLength)), common.BytesToHash(drawBytes(common.AddressLength))}
@@ -138,6 +141,7 @@ func addMembers(seal *registry.Seal, source *rand.ChaCha8) {
 		match.SetData(drawBytes(common.HashLength))
 		seal.Members.LastMatches = append(seal.Members.LastMatches, match)
 	}
+	return inlineBody
 }
 
 // appendTick appends the watermarks that pass sweptIndex, and a tick that ends every window that has started.
@@ -153,7 +157,7 @@ func applyEntries(store *registry.Store, entries []statemachine.Entry) error {
 	applied := store.GetApplied()
 	for i := range entries {
 		applied.Index++
-		entries[i].Index, entries[i].RulesVersion = applied.Index, statemachine.RulesVersion
+		entries[i].Index, entries[i].RulesVersion = applied.Index, singleseal.RulesVersion
 	}
 	results, err := store.Apply(entries, applied)
 	for i, result := range results {

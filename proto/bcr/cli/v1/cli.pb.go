@@ -634,7 +634,9 @@ type AuditReport struct {
 	StateHashes    []*ReplicaStateHash `protobuf:"bytes,8,rep,name=state_hashes,json=stateHashes,proto3" json:"state_hashes,omitempty"`
 	ViolationCount uint64              `protobuf:"varint,9,opt,name=violation_count,json=violationCount,proto3" json:"violation_count,omitempty"`
 	// The first 100 violations.
-	Violations    []string `protobuf:"bytes,10,rep,name=violations,proto3" json:"violations,omitempty"`
+	Violations []string `protobuf:"bytes,10,rep,name=violations,proto3" json:"violations,omitempty"`
+	// The claims and transfers of v0.5.0 and earlier, which stored no signature.
+	UnsignedCount uint64 `protobuf:"varint,11,opt,name=unsigned_count,json=unsignedCount,proto3" json:"unsigned_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +739,13 @@ func (x *AuditReport) GetViolations() []string {
 		return x.Violations
 	}
 	return nil
+}
+
+func (x *AuditReport) GetUnsignedCount() uint64 {
+	if x != nil {
+		return x.UnsignedCount
+	}
+	return 0
 }
 
 // ReplicaStateHash is one replica's hash of its whole state.
@@ -1147,7 +1156,7 @@ const file_bcr_cli_v1_cli_proto_rawDesc = "" +
 	"\romitted_event\x18\x04 \x01(\v2\r.bcr.v1.EventR\fomittedEvent\"o\n" +
 	"\x10RotationProposal\x12,\n" +
 	"\brotation\x18\x01 \x01(\v2\x10.bcr.v1.RotationR\brotation\x12-\n" +
-	"\acurrent\x18\x02 \x01(\v2\x13.bcr.v1.AttestorSetR\acurrent\"\x94\x03\n" +
+	"\acurrent\x18\x02 \x01(\v2\x13.bcr.v1.AttestorSetR\acurrent\"\xbb\x03\n" +
 	"\vAuditReport\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0edecision_count\x18\x02 \x01(\x04R\rdecisionCount\x12\x1f\n" +
@@ -1163,7 +1172,8 @@ const file_bcr_cli_v1_cli_proto_rawDesc = "" +
 	"\n" +
 	"violations\x18\n" +
 	" \x03(\tR\n" +
-	"violations\"P\n" +
+	"violations\x12%\n" +
+	"\x0eunsigned_count\x18\v \x01(\x04R\runsignedCount\"P\n" +
 	"\x10ReplicaStateHash\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +

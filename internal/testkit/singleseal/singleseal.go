@@ -1,0 +1,38 @@
+// Package singleseal encodes the command by which rules versions 0 to 4 seal one claim. The product only applies it.
+package singleseal
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+)
+
+// RulesVersion is the last rules version whose release proposed the command.
+const RulesVersion = 4
+
+// Encode returns the command for seal. The body of a claim with members is inlineBody, or else external under the conditions of external.
+func Encode(seal *registry.Seal, inlineBody []byte, external registry.PackReference) []byte {
+	var command registrypb.Command
+	var batched registrypb.Seal
+	batchErr := proto.Unmarshal(registry.EncodeSealBatch(nil, []*registry.Seal{seal}), &command)
+	sealErr := proto.Unmarshal(command.GetSealBatch().GetSeals()[0], &batched)
+	record, context := batched.GetClaim(), command.GetSealBatch().GetContexts()[0]
+	record.Signature, record.BodyOffset, record.BodySize, record.HasExternalBody = nil, 0, 0, record.GetMemberCount() > 0 && len(inlineBody) == 0
+	if batched.GetIsSubjectAccount() {
+		record.Subject = record.GetAccount()
+	}
+	encoded, err := proto.Marshal(&registrypb.Command{Kind: &registrypb.Command_SingleSeal{SingleSeal: &registrypb.SingleSeal{
+		Claim: record, IsAllWallet: batched.GetIsAllWallet(), Positions: batched.GetPositions(), Events: batched.GetEvents(), InlineBody: inlineBody,
+		RegistryId: context.GetRegistryId(), SourceId: context.GetSourceId(), FilterHash: context.GetFilterHash(), Filter: context.GetFilter(),
+		GatewayVerification: context.GetGatewayVerification(), AbsentAtIndex: batched.GetAbsentAtIndex(), FirstUnseenSequence: batched.GetFirstUnseenSequence(),
+		KeepUntilIndex: uint64(external.KeepUntilIndex), Term: external.Term, ConfigurationIndex: uint64(external.ConfigurationIndex),
+	}}})
+	if err := cmp.Or(batchErr, sealErr, err); err != nil {
+		panic(fmt.Sprintf("convert the seal of claim %s: %v", seal.ID, err))
+	}
+	return encoded
+}
