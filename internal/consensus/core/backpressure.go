@@ -12,8 +12,16 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
-// pacingGain is the append rate in windows for each period. It exceeds 1 so that the window can grow.
-const pacingGain = 1.5
+const (
+	// pacingGain is the append rate in windows for each period. It exceeds 1 so that the window can grow.
+	// For saturationRetention after Apply has limited the rate, the lower gain avoids the bursts that make ticks late.
+	pacingGain, saturatedPacingGain = 1.5, 1.2
+	saturationRetention             = 2 * time.Second
+	// batchesPerWindow lets batches that are appendInterval apart exceed the paced rate.
+	batchesPerWindow = 16
+	// maxLagDuration is how far a ready replica may be behind, as a duration of the log at its current rate.
+	maxLagDuration = 750 * time.Millisecond
+)
 
 // decayingSum adds up values whose weight decays exponentially. At a steady rate it is that rate times period.
 type decayingSum struct {
@@ -29,10 +37,21 @@ func (s *decayingSum) addValue(now time.Duration, value float64) {
 	s.sum, s.updatedAt = s.getSum(now)+value, now
 }
 
-// getWindowBytes returns how much log may be unapplied: as much as the leader has recently applied in one period of
-// leadership.appliedBytes. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
+// withPeriod returns the sum that the same rate would have over period.
+func (s *decayingSum) withPeriod(now, period time.Duration) decayingSum {
+	return decayingSum{period: period, updatedAt: now, sum: s.getSum(now) * float64(period) / float64(s.period)}
+}
+
+// getWindowBytes returns how much log may be unapplied: as much as the leader applies in getWindowDuration at its recent
+// rate. That bounds the delay of a tick or a refutation in time, whatever a byte costs to apply.
 func (l *leadership) getWindowBytes() uint64 {
-	return max(uint64(l.appliedBytes.getSum(l.core.environment.Now())), l.core.config.Limits.ApplyBacklogBytes)
+	windowBytes := l.appliedBytes.getSum(l.core.environment.Now()) * float64(l.getWindowDuration()) / float64(l.appliedBytes.period)
+	return max(uint64(windowBytes), l.core.config.Limits.ApplyBacklogBytes)
+}
+
+// getWindowDuration grows on a slow path, such as one between zones, as far as the deadline of a tick has grown.
+func (l *leadership) getWindowDuration() time.Duration {
+	return l.appliedBytes.period + min(l.meter.GetExtension(), l.appliedBytes.period/2)
 }
 
 // getNextAppendTime returns when the next batch of normal commands is due. While commits are slow, the window is
@@ -43,31 +62,39 @@ func (l *leadership) getNextAppendTime() time.Duration {
 	if l.queues[pb.Queue_QUEUE_NORMAL].bytes < l.getMaxAppendBytes() { // A full batch cannot grow.
 		earliest = l.lastAppendAt + l.core.pacer.scaleInterval(appendInterval)
 	}
-	if l.core.log.GetSizeAfter(l.core.log.CommitIndex) < l.core.config.Limits.ApplyBacklogBytes {
-		return earliest
+	if l.core.log.GetSizeAfter(l.core.log.CommitIndex) >= l.core.config.Limits.ApplyBacklogBytes {
+		earliest = max(earliest, l.pacedUntil)
 	}
-	return max(earliest, l.pacedUntil)
+	return max(earliest, l.slack.throttledUntil)
 }
 
-func (l *leadership) getMaxAppendBytes() uint64 { return l.core.config.Limits.ApplyBacklogBytes / 2 }
+func (l *leadership) getMaxAppendBytes() uint64 {
+	return max(l.core.config.Limits.ApplyBacklogBytes/2, min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes)/batchesPerWindow)
+}
 
 func (l *leadership) recordAppend(batchBytes uint64) {
 	now := l.core.environment.Now()
 	startAt := min(max(l.pacedUntil, now-appendInterval), now) // A slightly late timer must not lower the rate.
 	windowShare := min(float64(batchBytes)/float64(l.getWindowBytes()), 1)
+	gain := pacingGain
+	if now < l.saturatedUntil {
+		gain = saturatedPacingGain
+	}
 	l.lastAppendAt = now
-	l.pacedUntil = startAt + time.Duration(float64(l.appliedBytes.period)*windowShare/pacingGain)
+	l.pacedUntil = startAt + time.Duration(float64(l.getWindowDuration())*windowShare/gain)
 }
 
 // getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
-func (l *leadership) getMaxBacklogBytes() uint64 { return 2 * l.core.config.Limits.ApplyBacklogBytes }
+func (l *leadership) getMaxBacklogBytes() uint64 {
+	return max(2*l.core.config.Limits.ApplyBacklogBytes, min(uint64(l.appliedBytes.getSum(l.core.environment.Now())), l.core.config.Limits.UnappliedBytes)/2)
+}
 
 // canAppendNormalCommands keeps a backlog in the leader's queue, where a refutation can pass it, rather than in the
 // log. The fastest majority sets the rate, so a stalled disk blocks no write, even if it is the leader's.
 func (l *leadership) canAppendNormalCommands() bool {
-	windowBytes, commitIndex := min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes), l.core.log.CommitIndex
+	windowBytes, maxBacklogBytes, commitIndex := min(l.getWindowBytes(), l.core.config.Limits.UnappliedBytes), l.getMaxBacklogBytes(), l.core.log.CommitIndex
 	uncommittedBytes := l.core.log.GetSizeAfter(commitIndex)
-	voterCount, readyCount := 0, 0
+	voterCount, readyCount, saturatedCount := 0, 0, 0
 	l.core.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		if kind == raft.ProgressTypeLearner {
 			return
@@ -77,11 +104,25 @@ func (l *leadership) canAppendNormalCommands() bool {
 			backlogBytes = l.getFollower(id).applyBacklogBytes + l.core.log.GetSizeBetween(min(progress.Match, commitIndex), commitIndex)
 		}
 		voterCount++
-		if backlogBytes < l.getMaxBacklogBytes() && backlogBytes+uncommittedBytes < windowBytes {
+		if backlogBytes >= maxBacklogBytes {
+			saturatedCount++
+		} else if backlogBytes+uncommittedBytes < windowBytes {
 			readyCount++
 		}
 	})
+	if voterCount-saturatedCount <= voterCount/2 {
+		l.saturatedUntil = l.core.environment.Now() + saturationRetention
+	}
 	return readyCount > voterCount/2
+}
+
+func (c *Core) getMeanEntryBytes() uint64 {
+	return max(c.log.GetSizeAfter(0)/max(c.log.GetLast().Index-c.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
+}
+
+// getMaxLagBytes returns how far a ready replica may be behind.
+func (c *Core) getMaxLagBytes() uint64 {
+	return max(min(uint64(c.quorum.committedBytes.getSum(c.environment.Now())), 2*c.config.Limits.UnappliedBytes), c.config.Limits.LagBytes)
 }
 
 func (s *state) getApplyBacklogBytes() uint64 {
@@ -92,7 +133,7 @@ func (s *state) getApplyBacklogBytes() uint64 {
 // that its clients move to another one and its processor is free to catch up. It does the same while the log arrives late,
 // whether later than the heartbeats (commitDelay) or together with them (quorum.echoedSentAt).
 func (s *state) observeLag() {
-	lastIndex, limit := s.core.log.GetLast().Index, 2*s.core.config.Limits.UnappliedBytes
+	lastIndex, limit := s.core.log.GetLast().Index, s.core.getMaxLagBytes()
 	now, maxEchoAge := s.core.environment.Now(), 2*s.core.getProgressTimeout()
 	if s.isLagging {
 		limit /= 4
@@ -101,10 +142,9 @@ func (s *state) observeLag() {
 	if s.core.leadership != nil {
 		s.core.quorum.echoedSentAt = now
 	}
-	meanEntryBytes := max(s.core.log.GetSizeAfter(0)/max(lastIndex-s.core.log.GetBase().Index, 1), raftlog.GetEntrySize(nil))
-	missingCount := max(s.core.election.leaderCommitIndex, s.core.commitDelay.announcedIndex, lastIndex) - lastIndex
-	s.core.commitDelay.observeCommitIndex(s.core.log.CommitIndex, now, 2*s.core.getProgressTimeout())
-	s.isLagging = s.getApplyBacklogBytes()+missingCount*meanEntryBytes > limit || s.core.commitDelay.isExcessive ||
+	missingCount := max(s.core.election.leaderCommitIndex, s.announcedIndex, lastIndex) - lastIndex
+	s.commitDelay.observeProgress(s.core.log.CommitIndex, s.announcedIndex, now, 2*s.core.getProgressTimeout())
+	s.isLagging = s.getApplyBacklogBytes()+missingCount*s.core.getMeanEntryBytes() > limit || s.commitDelay.isExcessive ||
 		now-s.core.quorum.echoedSentAt > maxEchoAge
 }
 
@@ -123,7 +163,7 @@ func (c *Core) isFollowerBacklogFull(followerID uint64) bool {
 // sendWithBacklog sends message with the size of this replica's apply backlog.
 func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) {
 	c.state.reportedBacklogBytes = c.state.getApplyBacklogBytes()
-	message.ApplyBacklogBytes = c.state.reportedBacklogBytes
+	message.ApplyBacklogBytes, message.AppliedIndex = c.state.reportedBacklogBytes, c.state.applied.Index
 	c.sendMessage(to, lane, message)
 }
 
@@ -140,6 +180,7 @@ func (c *Core) releaseBackpressure(appliedBytes uint64) {
 
 func (c *Core) recordFollowerBacklog(from uint64, message *pb.Message) {
 	if c.leadership != nil {
-		c.leadership.getFollower(from).applyBacklogBytes = message.GetApplyBacklogBytes()
+		sender := c.leadership.getFollower(from)
+		sender.applyBacklogBytes, sender.appliedIndex = message.GetApplyBacklogBytes(), message.GetAppliedIndex()
 	}
 }

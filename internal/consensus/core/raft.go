@@ -81,6 +81,7 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 		if isCurrent && c.stopIfDiverged(raftlog.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}) || c.state.isApplyBacklogFull() {
 			return
 		}
+		c.creditMonitor.receivedBytes.addValue(c.environment.Now(), float64(len(envelope.GetRaft())))
 	case raftpb.MsgAppResp:
 		if !c.verifyAcknowledgement(message) {
 			return
@@ -88,6 +89,10 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 	case raftpb.MsgHeartbeat:
 		if isCurrent && message.GetCommit() > c.log.GetLast().Index {
 			c.handleLostEntries()
+			return
+		}
+	case raftpb.MsgVote:
+		if c.startup.isExcluded(from, message.GetTerm()) { // Its pre-vote still passes, so that it can reach a later term.
 			return
 		}
 	case raftpb.MsgPreVote:

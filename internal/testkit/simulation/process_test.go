@@ -102,6 +102,9 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 	if worker == core.WorkerLog {
 		delay = max(delay, p.host.logStalledUntil-c.now) + c.logWriteDelay
 	}
+	if worker == core.WorkerSync {
+		delay += c.stateSyncDelay
+	}
 	if worker == core.WorkerState {
 		delay = max(delay, p.host.applyStalledUntil-c.now) + c.applyDelay
 	}
@@ -109,7 +112,7 @@ func (p *process) StartJob(worker core.Worker, work func() error, done func(erro
 		if p.isRunning() {
 			startIndex := p.store.GetApplied().Index
 			err := work()
-			entryDelay := c.entryApplyDelay * time.Duration(p.store.GetApplied().Index-startIndex)
+			entryDelay := (c.entryApplyDelay + p.host.extraEntryApplyDelay) * time.Duration(p.store.GetApplied().Index-startIndex)
 			c.scheduleEvent(entryDelay+c.drawDuration(duration), func() { p.postEvent(func() { done(err) }) })
 		}
 	})

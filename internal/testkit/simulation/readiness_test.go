@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
 func TestFollowerWithADelayedLogRefusesUntilItIsCurrent(t *testing.T) {
 	c := newCluster(t, 1, 5)
-	c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes = 1<<20, 1<<20, 1<<20
+	c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes, c.limits.LagBytes = 1<<20, 1<<20, 1<<20, 2<<20
 	c.startHosts()
 	leader, followers := c.getRoles()
 	slow, startTime := followers[0], c.now
@@ -37,7 +36,7 @@ func TestFollowerWithADelayedLogRefusesUntilItIsCurrent(t *testing.T) {
 func TestFollowerWithAGrowingLinkDelayRefusesUntilItIsCurrent(t *testing.T) {
 	for _, growthPercent := range []time.Duration{10, 40, 200} {
 		c := newCluster(t, 1, 5)
-		c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes = 1<<20, 1<<20, 1<<20
+		c.limits.UnappliedBytes, c.limits.RetainedBytes, c.limits.BatchBytes, c.limits.LagBytes = 1<<20, 1<<20, 1<<20, 2<<20
 		c.startHosts()
 		leader, followers := c.getRoles()
 		slow, startTime := followers[0], c.now
@@ -65,7 +64,7 @@ func TestFollowerWithAGrowingLinkDelayRefusesUntilItIsCurrent(t *testing.T) {
 
 func TestDistantFollowerStaysReadyAcrossALeaderChange(t *testing.T) {
 	c := newCluster(t, 1, 5)
-	c.limits.UnappliedBytes = 1 << 20
+	c.limits.UnappliedBytes, c.limits.LagBytes = 1<<20, 2<<20
 	c.startHosts()
 	leader, followers := c.getRoles()
 	distant, successor := followers[0], followers[1]
@@ -77,8 +76,7 @@ func TestDistantFollowerStaysReadyAcrossALeaderChange(t *testing.T) {
 	}
 	isRefusing := func() bool { return !distant.isReady() || !leader.isReady() || !successor.isReady() }
 	require.False(t, c.runUntil(10*time.Second, isRefusing))
-	request := &pb.Message{Body: &pb.Message_HandoverRequest{HandoverRequest: &pb.HandoverRequest{ReplicaId: successor.id}}}
-	c.deliverEnvelope(envelope{direction: direction{from: successor.id, to: leader.id}, message: request})
+	c.requestHandover(leader, successor)
 	require.False(t, c.runUntil(10*time.Second, isRefusing))
 	require.True(t, successor.isLeader())
 }
