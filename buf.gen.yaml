@@ -6,7 +6,7 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: .
     opt: [module=github.com/wuyan-lending/bcr, simple]
-  # Apply decodes these for every claim. See journal/state-machine.md.
+  # A replica decodes these for every claim. See journal/state-machine.md.
   - local: [go, tool, protoc-gen-go-vtproto]
     out: .
     opt: [module=github.com/wuyan-lending/bcr, features=unmarshal_unsafe]
@@ -19,5 +19,6 @@ plugins:
       - bcr.internal.registry.v1.Outcome
       - bcr.internal.registry.v1.Pack
       - bcr.internal.registry.v1.ProvenEvents
+      - bcr.internal.sealing.v1.CandidateBatch
       - bcr.internal.registry.v1.Seal
       - bcr.internal.registry.v1.SealBatch

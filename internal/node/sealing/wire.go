@@ -34,13 +34,12 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 	var checkpoints []ledger.Checkpoint
 	for _, candidate := range candidates {
 		message := &sealingpb.Candidate{
-			ClaimId: candidate.ID[:], Claim: candidate.Claim.ToEncodedProto(), RequiredAttestorEpoch: candidate.RequiredAttestorEpoch,
+			ClaimId: candidate.ID[:], Claim: encodeClaim(candidate.Claim), RequiredAttestorEpoch: candidate.RequiredAttestorEpoch,
 			FilterIndex: internValue(&filterHashes, candidate.Claim.Filter.Hash()), FirstUnseenSequence: uint64(candidate.FirstUnseenSequence),
 		}
-		if len(batch.Filters) < len(filterHashes) {
-			batch.Filters = append(batch.Filters, message.GetClaim().GetScope().GetFilter())
+		if len(batch.EncodedFilters) < len(filterHashes) {
+			batch.EncodedFilters = append(batch.EncodedFilters, candidate.Claim.Filter.Encode())
 		}
-		message.Claim.Scope.Filter = nil
 		if pack := candidate.Pack; pack != nil && batch.Pack == nil {
 			batch.Pack = &sealingpb.PackReference{
 				Name: pack.Name[:], Size: pack.Size, Term: pack.Term, KeepUntilIndex: uint64(pack.KeepUntilIndex),
@@ -66,9 +65,13 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 		batch.Candidates = append(batch.Candidates, message)
 	}
 	for _, checkpoint := range checkpoints {
-		batch.Checkpoints = append(batch.Checkpoints, checkpoint.ToProto())
+		encoded, err := proto.Marshal(checkpoint.ToProto())
+		if err != nil {
+			return nil, err
+		}
+		batch.Checkpoints = append(batch.Checkpoints, encoded)
 	}
-	return proto.Marshal(batch)
+	return batch.MarshalVT()
 }
 
 // internValue returns the index of value in values, to which it appends a new one.
@@ -80,15 +83,25 @@ func internValue[T comparable](values *[]T, value T) uint32 {
 	return uint32(index)
 }
 
-// DecodeCandidates is the inverse of EncodeCandidates, for a batch from gatewayID. The caller sets each Finish.
+// DecodeCandidates is the inverse of EncodeCandidates, for a batch from gatewayID. The candidates alias encoded. The caller sets each Finish.
 func DecodeCandidates(gatewayID uint64, encoded []byte) (candidates []*Candidate, err error) {
 	var batch sealingpb.CandidateBatch
-	if err := proto.Unmarshal(encoded, &batch); err != nil {
+	if err := batch.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
+	filters := make([]*claim.Filter, len(batch.GetEncodedFilters()))
+	for i, encodedFilter := range batch.GetEncodedFilters() {
+		if filters[i], err = claim.DecodeFilter(encodedFilter); err != nil {
+			return nil, err
+		}
+	}
 	checkpoints := make([]ledger.Checkpoint, len(batch.GetCheckpoints()))
-	for i, message := range batch.GetCheckpoints() {
-		if checkpoints[i], err = ledger.CheckpointFromProto(message); err != nil {
+	for i, encodedCheckpoint := range batch.GetCheckpoints() {
+		var message bcrv1.Checkpoint
+		if err = proto.Unmarshal(encodedCheckpoint, &message); err == nil {
+			checkpoints[i], err = ledger.CheckpointFromProto(&message)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -101,7 +114,7 @@ func DecodeCandidates(gatewayID uint64, encoded []byte) (candidates []*Candidate
 	}
 	candidates = make([]*Candidate, len(batch.GetCandidates()))
 	for i, message := range batch.GetCandidates() {
-		if candidates[i], err = decodeCandidate(message, batch.GetFilters(), checkpoints); err != nil {
+		if candidates[i], err = decodeCandidate(message, filters, checkpoints); err != nil {
 			return nil, fmt.Errorf("candidate %d: %w", i, err)
 		}
 		candidates[i].Gateway = registry.Gateway{ID: gatewayID, RegistryEpoch: batch.GetRegistryEpoch()}
@@ -112,15 +125,14 @@ func DecodeCandidates(gatewayID uint64, encoded []byte) (candidates []*Candidate
 	return candidates, nil
 }
 
-func decodeCandidate(message *sealingpb.Candidate, filters []*bcrv1.Filter, checkpoints []ledger.Checkpoint) (*Candidate, error) {
-	scope, members := message.GetClaim().GetScope(), message.GetMembers()
-	if scope == nil || int(message.GetFilterIndex()) >= len(filters) || members != nil && int(members.GetCheckpointIndex()) >= len(checkpoints) {
-		return nil, fmt.Errorf("expected a scope, a filter_index below %d and a checkpoint_index below %d", len(filters), len(checkpoints))
+func decodeCandidate(message *sealingpb.Candidate, filters []*claim.Filter, checkpoints []ledger.Checkpoint) (*Candidate, error) {
+	members := message.GetMembers()
+	if int(message.GetFilterIndex()) >= len(filters) || members != nil && int(members.GetCheckpointIndex()) >= len(checkpoints) {
+		return nil, fmt.Errorf("expected a filter_index below %d and a checkpoint_index below %d", len(filters), len(checkpoints))
 	}
-	scope.Filter = filters[message.GetFilterIndex()]
-	statement, err := claim.FromProto(message.GetClaim())
+	statement, err := decodeClaim(message.GetClaim(), filters[message.GetFilterIndex()])
 	candidate := &Candidate{
-		Seal:       registry.Seal{ID: common.BytesToHash(message.GetClaimId()), Claim: &statement},
+		Seal:       registry.Seal{ID: common.BytesToHash(message.GetClaimId()), Claim: statement},
 		IsVerified: members != nil, RequiredAttestorEpoch: message.GetRequiredAttestorEpoch(),
 	}
 	candidate.FirstUnseenSequence = registry.Sequence(message.GetFirstUnseenSequence())

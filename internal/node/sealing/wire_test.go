@@ -57,3 +57,49 @@ func TestPlacementReachesOnlyTheCandidatesThatNeedAPack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, sent, received)
 }
+
+// BenchmarkWire sends batches of the standard mix from a gateway to a replica. The claims with members go twice: to be checked, and with their pack.
+func BenchmarkWire(b *testing.B) {
+	const batchCount, memberCount = 30, 500
+	state := registrytest.New(b)
+	template := state.NewClaim(0, 0)
+	state.AddBlocks(memberCount, ledgertest.NewEvent(template.Filter.Terms()[0], *template.Subject))
+	var empty, checked, packed []*sealing.Candidate
+	for i := range batchCount {
+		if i < batchCount*7/10 {
+			empty = append(empty, &sealing.Candidate{Seal: registry.Seal{Claim: template}, IsVerified: true})
+			continue
+		}
+		seal := *state.BuildSeal(state.NewClaim(0, state.Chain.Head()))
+		checked = append(checked, &sealing.Candidate{Seal: seal, IsVerified: true})
+		packed = append(packed, &sealing.Candidate{Seal: seal, IsVerified: true, Pack: new(registry.PackReference)})
+	}
+	for _, candidate := range empty {
+		candidate.Checkpoint = packed[0].Checkpoint
+	}
+	var batches [3][]byte
+	encode := func(b *testing.B) {
+		for i, candidates := range [][]*sealing.Candidate{empty, checked, packed} {
+			var err error
+			batches[i], err = sealing.EncodeCandidates(1, candidates)
+			require.NoError(b, err)
+		}
+	}
+	decode := func(b *testing.B) {
+		for _, batch := range batches {
+			_, err := sealing.DecodeCandidates(1, batch)
+			require.NoError(b, err)
+		}
+	}
+	encode(b)
+	for name, run := range map[string]func(*testing.B){"gateway": encode, "replica": decode} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				run(b)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchCount), "ns/claim")
+			b.ReportMetric(float64(len(batches[0])+len(batches[1])+len(batches[2]))/batchCount, "B/claim")
+		})
+	}
+}

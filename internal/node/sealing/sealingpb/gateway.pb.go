@@ -116,8 +116,9 @@ type CandidateBatch struct {
 	RegistryEpoch uint64       `protobuf:"varint,1,opt,name=registry_epoch,json=registryEpoch,proto3" json:"registry_epoch,omitempty"`
 	Candidates    []*Candidate `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// The distinct filters and checkpoints of the candidates.
-	Filters     []*v1.Filter     `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
-	Checkpoints []*v1.Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	EncodedFilters [][]byte `protobuf:"bytes,3,rep,name=encoded_filters,json=encodedFilters,proto3" json:"encoded_filters,omitempty"`
+	// Each is an encoded bcr.v1.Checkpoint, so that the generated codec of this message needs none in the public package.
+	Checkpoints [][]byte `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Holds the body of every candidate with members. Without it, the replica only checks those, and answers with a placement.
 	Pack          *PackReference `protobuf:"bytes,5,opt,name=pack,proto3" json:"pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -168,14 +169,14 @@ func (x *CandidateBatch) GetCandidates() []*Candidate {
 	return nil
 }
 
-func (x *CandidateBatch) GetFilters() []*v1.Filter {
+func (x *CandidateBatch) GetEncodedFilters() [][]byte {
 	if x != nil {
-		return x.Filters
+		return x.EncodedFilters
 	}
 	return nil
 }
 
-func (x *CandidateBatch) GetCheckpoints() []*v1.Checkpoint {
+func (x *CandidateBatch) GetCheckpoints() [][]byte {
 	if x != nil {
 		return x.Checkpoints
 	}
@@ -370,9 +371,9 @@ func (x *Placement) GetArchiveIndex() uint64 {
 type Candidate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClaimId []byte                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	// Without scope.filter.
-	Claim       *v1.Claim `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
-	FilterIndex uint32    `protobuf:"varint,3,opt,name=filter_index,json=filterIndex,proto3" json:"filter_index,omitempty"`
+	// The fields of claim.Claim but its filter, in the layout of sealing.encodeClaim.
+	Claim       []byte `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	FilterIndex uint32 `protobuf:"varint,3,opt,name=filter_index,json=filterIndex,proto3" json:"filter_index,omitempty"`
 	// SubmitClaimRequest.attestor_epoch.
 	RequiredAttestorEpoch uint64 `protobuf:"varint,4,opt,name=required_attestor_epoch,json=requiredAttestorEpoch,proto3" json:"required_attestor_epoch,omitempty"`
 	// Absent unless the gateway has verified the members. The replica then only checks the claim.
@@ -421,7 +422,7 @@ func (x *Candidate) GetClaimId() []byte {
 	return nil
 }
 
-func (x *Candidate) GetClaim() *v1.Claim {
+func (x *Candidate) GetClaim() []byte {
 	if x != nil {
 		return x.Claim
 	}
@@ -727,14 +728,14 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\tleader_id\x18\x06 \x01(\x04R\bleaderId\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x02\n" +
 	"\x0eCandidateBatch\x12%\n" +
 	"\x0eregistry_epoch\x18\x01 \x01(\x04R\rregistryEpoch\x12B\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\".bcr.internal.sealing.v1.CandidateR\n" +
-	"candidates\x12(\n" +
-	"\afilters\x18\x03 \x03(\v2\x0e.bcr.v1.FilterR\afilters\x124\n" +
-	"\vcheckpoints\x18\x04 \x03(\v2\x12.bcr.v1.CheckpointR\vcheckpoints\x12:\n" +
+	"candidates\x12'\n" +
+	"\x0fencoded_filters\x18\x03 \x03(\fR\x0eencodedFilters\x12 \n" +
+	"\vcheckpoints\x18\x04 \x03(\fR\vcheckpoints\x12:\n" +
 	"\x04pack\x18\x05 \x01(\v2&.bcr.internal.sealing.v1.PackReferenceR\x04pack\"\xcb\x01\n" +
 	"\rPackReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -751,10 +752,10 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\tleader_id\x18\x05 \x01(\x04R\bleaderId\x12\x1f\n" +
 	"\varchive_url\x18\x06 \x01(\tR\n" +
 	"archiveUrl\x12#\n" +
-	"\rarchive_index\x18\a \x01(\x04R\farchiveIndex\"\xbc\x02\n" +
+	"\rarchive_index\x18\a \x01(\x04R\farchiveIndex\"\xad\x02\n" +
 	"\tCandidate\x12\x19\n" +
-	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12#\n" +
-	"\x05claim\x18\x02 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12!\n" +
+	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12\x14\n" +
+	"\x05claim\x18\x02 \x01(\fR\x05claim\x12!\n" +
 	"\ffilter_index\x18\x03 \x01(\rR\vfilterIndex\x126\n" +
 	"\x17required_attestor_epoch\x18\x04 \x01(\x04R\x15requiredAttestorEpoch\x12B\n" +
 	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\x122\n" +
@@ -808,27 +809,22 @@ var file_bcr_internal_sealing_v1_gateway_proto_goTypes = []any{
 	(*Outcome)(nil),         // 7: bcr.internal.sealing.v1.Outcome
 	nil,                     // 8: bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntry
 	(*v1.Checkpoint)(nil),   // 9: bcr.v1.Checkpoint
-	(*v1.Filter)(nil),       // 10: bcr.v1.Filter
-	(*v1.Claim)(nil),        // 11: bcr.v1.Claim
-	(*v1.ErrorReport)(nil),  // 12: bcr.v1.ErrorReport
+	(*v1.ErrorReport)(nil),  // 10: bcr.v1.ErrorReport
 }
 var file_bcr_internal_sealing_v1_gateway_proto_depIdxs = []int32{
 	9,  // 0: bcr.internal.sealing.v1.ReplicaStatus.checkpoint:type_name -> bcr.v1.Checkpoint
 	8,  // 1: bcr.internal.sealing.v1.ReplicaStatus.peer_addresses:type_name -> bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntry
 	4,  // 2: bcr.internal.sealing.v1.CandidateBatch.candidates:type_name -> bcr.internal.sealing.v1.Candidate
-	10, // 3: bcr.internal.sealing.v1.CandidateBatch.filters:type_name -> bcr.v1.Filter
-	9,  // 4: bcr.internal.sealing.v1.CandidateBatch.checkpoints:type_name -> bcr.v1.Checkpoint
-	2,  // 5: bcr.internal.sealing.v1.CandidateBatch.pack:type_name -> bcr.internal.sealing.v1.PackReference
-	11, // 6: bcr.internal.sealing.v1.Candidate.claim:type_name -> bcr.v1.Claim
-	5,  // 7: bcr.internal.sealing.v1.Candidate.members:type_name -> bcr.internal.sealing.v1.VerifiedMembers
-	7,  // 8: bcr.internal.sealing.v1.OutcomeBatch.outcomes:type_name -> bcr.internal.sealing.v1.Outcome
-	3,  // 9: bcr.internal.sealing.v1.OutcomeBatch.placement:type_name -> bcr.internal.sealing.v1.Placement
-	12, // 10: bcr.internal.sealing.v1.Outcome.error:type_name -> bcr.v1.ErrorReport
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 3: bcr.internal.sealing.v1.CandidateBatch.pack:type_name -> bcr.internal.sealing.v1.PackReference
+	5,  // 4: bcr.internal.sealing.v1.Candidate.members:type_name -> bcr.internal.sealing.v1.VerifiedMembers
+	7,  // 5: bcr.internal.sealing.v1.OutcomeBatch.outcomes:type_name -> bcr.internal.sealing.v1.Outcome
+	3,  // 6: bcr.internal.sealing.v1.OutcomeBatch.placement:type_name -> bcr.internal.sealing.v1.Placement
+	10, // 7: bcr.internal.sealing.v1.Outcome.error:type_name -> bcr.v1.ErrorReport
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_sealing_v1_gateway_proto_init() }
