@@ -25,4 +25,4 @@ amounts, and delta-coded positions gain more.
 The simulated amounts are random. Round amounts of a real chain, and data that is not aligned to words, may favor zstd;
 that was not measured. zstd remains only to read the bodies of v0.1.0.
 
-`go test ./internal/node/bodies/bodystore -run '^$' -bench Compress` measures the chosen encoding.
+`go test ./internal/node/packs/packcodec -run '^$' -bench Compress` measures the chosen encoding.

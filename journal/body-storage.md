@@ -1,5 +1,7 @@
 # Storing and replicating bodies
 
+[packs.md](packs.md) has the current design, which keeps these segments.
+
 ## Problem
 
 At 10,000 claims a second, the standard mix gives each replica up to 3,000 bodies and about 80 MB a second. Each body

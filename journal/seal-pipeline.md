@@ -1,5 +1,7 @@
 # Where a claim is verified, and where its body travels
 
+Bodies now travel in [packs](packs.md), and none inline.
+
 A standard claim averages 150 members, and the largest is megabytes of proofs. Two choices decide what that costs:
 how many replicas verify the proofs, and whether the members go through the Raft log.
 
