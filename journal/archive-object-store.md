@@ -36,8 +36,8 @@ SeaweedFS did not sync those writes, and no real bucket was measured.
 | Packs over a size | A lone large claim waits | Depends on the mix | Not built |
 | **While a writer has over 4 MiB a second** | Unchanged | None | Chosen |
 
-On that route a batch lasts 32 ms instead of 4, so a writer makes at most 31 requests a second, or one for each MiB. The first version had one threshold, and near it about half of the bytes still went to the replicas.
-A writer now stays on the route until its rate falls to a quarter. [packs.md](packs.md) compares the routes.
+On that route a batch lasts 32 ms instead of 4, so a writer makes at most 31 requests a second, or one for each MiB. It stays on the route until its rate falls to a quarter, because a few large claims carry most bytes.
+Neither threshold was tuned. [packs.md](packs.md) compares the routes.
 
 A series never goes there. A write that fails or takes 1 s goes to the replicas, and three in a row pause the archive for 5 s.
 

@@ -43,7 +43,7 @@ corrupt disks. Gateways often reach a bare majority, and pause or die before the
 
 ## What failed
 
-- **A deleted segment.** The simulation's sixth seed deleted the active segment. The replica went on acknowledging packs into the unlinked file, as the old store did until its next check. The writer now compares the file's size before each group.
+- **A deleted segment.** The simulation's sixth seed deleted the active segment. The replica went on acknowledging packs into the unlinked file, as by its code the old store did until its next check. The writer now compares the file's size before each group.
 - **A collected segment returned** after a power loss, because its directory was not synced. That cost only space.
 - **A slow disk never finished.** A completion failed whenever a job took 10 s, and its repetition started again. The limit now doubles after each such job that ends.
 - **Planted bugs "caught" by a wrong oracle.** It first counted unsealed packs as lost, and so reported violations with and without a bug. I only trusted the table above once the clean runs passed.
