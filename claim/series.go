@@ -19,7 +19,7 @@ const (
 	MaxActiveSeries = 16
 	// MaxSeriesMatches is the most matches of one all-wallet claim, as Filter.CountMatches counts them.
 	MaxSeriesMatches = 4000
-	// MaxBlockMatches is the most matches of one block in an all-wallet claim that is not split. A claim with more matches
+	// MaxBlockMatches is the most matches of a block that a keeper does not split. A claim with more matches
 	// than this is full, because the next block may not fit, and it may end at any position.
 	MaxBlockMatches = MaxSeriesMatches / 2
 

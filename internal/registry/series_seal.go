@@ -87,20 +87,11 @@ func (r *reader) checkSeriesMembers(record *registrypb.Claim, members []ledger.E
 	if err != nil {
 		return err
 	}
-	isSplit := record.GetFromLogIndex() != 0 || record.GetEndLogIndex() != 0
-	matchCount, blockStartCount := 0, 0
+	matchCount := 0
 	for i := range members {
-		if i > 0 && members[i].Height != members[i-1].Height {
-			blockStartCount = matchCount
-		}
-		switch matchCount += filter.CountMatches(members[i : i+1]); {
-		case matchCount > claim.MaxSeriesMatches:
+		if matchCount += filter.CountMatches(members[i : i+1]); matchCount > claim.MaxSeriesMatches {
 			return r.newRefusal(apierror.TooManyMembers, "the claim has %d matches and the limit is %d: end it before the event at %s",
 				filter.CountMatches(members), claim.MaxSeriesMatches, members[i].Position)
-		case !isSplit && matchCount-blockStartCount > claim.MaxBlockMatches:
-			// A keeper of v0.3.0 reports such a block with an incomplete claim, and would lose its bond if that were sealed.
-			return r.newRefusal(apierror.TooManyMembers, "block %d has more than %d matches, so a claim for it must set from_log_index or end_log_index",
-				members[i].Height, claim.MaxBlockMatches)
 		}
 	}
 	if !isValidEnd && matchCount <= claim.MaxBlockMatches {

@@ -119,7 +119,6 @@ func TestBlockSkippedByAnEarlierReleaseBecomesAGap(t *testing.T) {
 
 	state.RulesVersion = 3
 	state.AdvanceClock(1)
-	requireRefusal(t, apierror.TooManyMembers, submitClaim(state, state.NewSeriesClaim(21, 21)))
 	state.Seal(newSplitClaim(state, 21, 0, 21, claim.MaxBlockMatches+1))
 	state.Seal(newSplitClaim(state, 21, claim.MaxBlockMatches+1, 21, 0))
 	reportSweep(state, 0, 1)

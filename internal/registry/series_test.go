@@ -238,6 +238,13 @@ func TestFullSeriesClaimMayEndAtAnyHeight(t *testing.T) {
 	state.Seal(state.NewSeriesClaim(22, 23))
 }
 
+func TestBlockThatFitsOneClaimNeedsNoSplit(t *testing.T) {
+	state := newSeriesRegistry(t)
+	state.AddBlocks(1, newLiquidations(0, claim.MaxBlockMatches+1)...)
+	state.Seal(state.NewSeriesClaim(0, 21))
+	requireRanges(t, state, "open 0-21")
+}
+
 func TestUnfreezeRevokesSeriesClaimsByCheckpoint(t *testing.T) {
 	state := newRegistry(t, enableSweepQuorum)
 	state.AddSeries(12)
