@@ -97,7 +97,9 @@ func (c *checker) checkAcknowledgement(op *operation) {
 		expected := &bcrv1.AppliedTransfer{
 			TransferId: key, Sender: transfer.GetAuthorization().GetAccount(),
 			Recipient: transfer.GetRecipient(), Amount: transfer.GetAmount(),
-			Transfer: transfer, Signature: request.GetSignature(),
+		}
+		if decision.GetTransfer().GetSignature() != "" { // v0.5.0 and earlier stored neither field.
+			expected.Transfer, expected.Signature = transfer, request.GetSignature()
 		}
 		c.expect(ruleTransferStored, op,
 			decision.GetCursor().GetCommitIndex() == index && proto.Equal(decision.GetTransfer(), expected),

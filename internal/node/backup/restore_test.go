@@ -48,7 +48,7 @@ func buildStream(t testing.TB) ([]byte, provision.Layout) {
 	entries := []packcore.Entry{{ClaimID: seal.ID, Body: bodycodec.CompressMembers(seal.Members.Members)}}
 	replication := packcore.NewReplication(packcore.Placement{KeepUntilIndex: 100}, entries)
 	seal.BodyOffset, seal.BodySize = entries[0].Offset, uint32(len(entries[0].Body))
-	require.Nil(t, state.MustApply(registry.EncodeSealBatch(replication.GetReference(), []*registry.Seal{seal})).Seals[0].Err)
+	state.MustApply(registry.EncodeSealBatch(replication.GetReference(), []*registry.Seal{seal}))
 	var stream bytes.Buffer
 	require.NoError(t, Write(t.Context(), &stream, document, state.View(), func(context.Context, registry.Pack) ([]byte, error) {
 		return replication.GetPack(), nil

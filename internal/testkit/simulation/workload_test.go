@@ -8,12 +8,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -73,8 +75,11 @@ func (w *workload) createAuthorization() claim.Authorization {
 	}
 }
 
+// createTransfer returns a command without a signature, which apply does not verify. The tests' limits count on its size.
 func (w *workload) createTransfer() []byte {
-	return registry.EncodeTransfer(&claim.Transfer{Authorization: w.createAuthorization(), Recipient: common.Address{0xaa}, Amount: 1}, claim.Signature{})
+	transfer := &claim.Transfer{Authorization: w.createAuthorization(), Recipient: common.Address{0xaa}, Amount: 1}
+	command, _ := proto.Marshal(&registrypb.Command{Kind: &registrypb.Command_Transfer{Transfer: transfer.ToProto()}}) // Its strings are hexadecimal.
+	return command
 }
 
 func (w *workload) createSeal() []byte {
