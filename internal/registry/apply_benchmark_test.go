@@ -56,6 +56,8 @@ type loadCase struct {
 	isUniform bool
 	// hasHotAccount makes one account bond 90% of the claims. hasMixedWindows gives each claim one of 8 windows.
 	hasHotAccount, hasMixedWindows bool
+	// hasNewWallets gives each claim a subject that the state has never seen.
+	hasNewWallets bool
 	// hasTinyMembers gives a claim at most one member, to save disk space.
 	hasTinyMembers bool
 }
@@ -74,6 +76,7 @@ func BenchmarkApply(b *testing.B) {
 		{name: "hot-account", batchSize: 100, hasHotAccount: true},
 		{name: "mixed-windows", batchSize: 100, hasMixedWindows: true},
 		{name: "batch-10", batchSize: 10},
+		{name: "new-wallets", batchSize: 100, hasNewWallets: true, hasTinyMembers: true},
 	} {
 		b.Run(next.name, func(b *testing.B) { load.measureClaims(b, next) })
 	}
@@ -175,7 +178,8 @@ func (l *bookLoad) drawSeal(selected loadCase, sequence registry.Sequence) *regi
 	seal.Claim, seal.ID, statement.Salt, statement.WindowMs = &statement, l.drawHash(), l.drawHash(), loadWindowMs
 	statement.ThroughHeight = l.random.Uint64N(loadBlockCount)
 	memberCount := l.drawMemberCount()
-	if l.random.IntN(falseClaimInterval) == 0 {
+	isFalse := l.random.IntN(falseClaimInterval) == 0
+	if isFalse {
 		proofIndex := l.random.IntN(falseWalletCount)
 		walletIndex, memberCount = len(l.wallets)-falseWalletCount+proofIndex, 0
 		l.refutations[l.claimCount+refutationLag] = registry.EncodeRefutation(seal.ID, l.wallets[l.random.IntN(300)], l.proofs[proofIndex])
@@ -183,6 +187,9 @@ func (l *bookLoad) drawSeal(selected loadCase, sequence registry.Sequence) *regi
 	statement.Subject, statement.Account = &l.wallets[walletIndex], l.wallets[walletIndex]
 	if selected.hasHotAccount && l.random.IntN(10) > 0 {
 		statement.Account = l.wallets[0]
+	}
+	if selected.hasNewWallets && !isFalse {
+		statement.Subject = new(common.BytesToAddress(seal.ID[:]))
 	}
 	if selected.hasMixedWindows {
 		statement.WindowMs += 1000 * l.random.Uint64N(8)
@@ -290,6 +297,9 @@ func (l *bookLoad) measureClaims(b *testing.B, selected loadCase) {
 	for unit, duration := range map[string]time.Duration{"serial-µs": l.serial, "wall-µs": l.wall, "background-µs": getBackgroundTime(b) - initialBackground} {
 		b.ReportMetric(duration.Seconds()*1e6/float64(*measuredCount), unit)
 	}
+	var usage unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 	b.ReportMetric(l.longestApply.Seconds()*1000, "longest-ms")
 	b.ReportMetric(float64(l.logBytes)/float64(*measuredCount), "log-B")
 	b.ReportMetric((float64(l.state.Store.GetSizeBytes())-float64(initialBytes))/float64(*measuredCount), "state-B")
