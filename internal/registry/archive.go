@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -25,13 +26,13 @@ func (v *View) GetArchive() Archive {
 // EncodeSetArchive returns the command that configures the archive, or removes it if url is empty.
 func EncodeSetArchive(url string, allowsEviction bool) []byte {
 	archive := &registrypb.Archive{Url: url, AllowsEviction: allowsEviction}
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SetArchive{SetArchive: archive}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SetArchive{SetArchive: archive}})
 }
 
 // EncodeVerifiedPacks returns the command that records that every pack through number has been read back from the archive with urlIndex.
 func EncodeVerifiedPacks(urlIndex CommitIndex, number PackNumber) []byte {
 	verified := &registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number)}
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_VerifiedPacks{VerifiedPacks: verified}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_VerifiedPacks{VerifiedPacks: verified}})
 }
 
 func (t *transaction) applySetArchive(archive *registrypb.Archive) error {

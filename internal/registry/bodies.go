@@ -31,7 +31,7 @@ func (v *View) GetBody(sequence Sequence) (Body, error) {
 	if number := PackNumber(record.GetPackNumber()); number != 0 {
 		packs, err := v.ListPacks(number-1, 1)
 		if len(packs) == 0 {
-			return Body{}, cmp.Or(err, v.database.recordCorruption("pack %d of claim %d is missing", number, sequence))
+			return Body{}, cmp.Or(err, v.database.RecordCorruption("pack %d of claim %d is missing", number, sequence))
 		}
 		body.Pack = packs[0]
 	} else if body.MemberCount > 0 {

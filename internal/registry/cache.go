@@ -5,7 +5,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/wuyan-lending/bcr/internal/base/prefetch"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/statuscounts"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -19,13 +21,12 @@ const (
 // writerCache spares apply its reads. It changes only the cost of an entry, never its result.
 // It is valid for one database, whose writer owns it.
 type writerCache struct {
-	// Together the generations hold every id that got a key in outcomeTable after previous.afterIndex.
+	// Together the generations hold every id that got a key in keyspace.OutcomeTable after previous.afterIndex.
 	previous, current outcomeGeneration
 	// marks ascends.
 	marks  []sequenceMark
 	claims recentClaims
-	// buckets holds the status counts of the recent claims.
-	buckets map[bucket]*cachedCounts
+	counts *statuscounts.Writer
 
 	// These are buffers.
 	prefetches   prefetch.Queue
@@ -52,7 +53,7 @@ func newWriterCache(initial *counters) *writerCache {
 	return &writerCache{
 		previous: outcomeGeneration{afterIndex: initial.CommitIndex},
 		current:  outcomeGeneration{afterIndex: initial.CommitIndex, ids: make(map[uint64]bool)},
-		buckets:  make(map[bucket]*cachedCounts),
+		counts:   statuscounts.NewWriter(),
 		marks:    []sequenceMark{{initial.CommitIndex, initial.LastSequence}},
 	}
 }
@@ -74,7 +75,7 @@ func (c *writerCache) getFirstSequenceAfter(commitIndex CommitIndex) Sequence {
 
 // addOutcome records that id got its outcome at commitIndex.
 func (c *writerCache) addOutcome(id common.Hash, commitIndex CommitIndex) {
-	c.current.ids[readNumber(id[:], 0)] = true
+	c.current.ids[keyspace.ReadNumber(id[:], 0)] = true
 	if len(c.current.ids) >= outcomeGenerationSize {
 		c.previous, c.current = c.current, outcomeGeneration{afterIndex: commitIndex, ids: make(map[uint64]bool, outcomeGenerationSize)}
 	}
@@ -82,6 +83,6 @@ func (c *writerCache) addOutcome(id common.Hash, commitIndex CommitIndex) {
 
 // isOutcomeAbsent reports whether id, which had no outcome at absentAtIndex, certainly still has none.
 func (c *writerCache) isOutcomeAbsent(id common.Hash, absentAtIndex CommitIndex) bool {
-	truncated := readNumber(id[:], 0)
+	truncated := keyspace.ReadNumber(id[:], 0)
 	return absentAtIndex >= c.previous.afterIndex && !c.current.ids[truncated] && !c.previous.ids[truncated]
 }

@@ -5,10 +5,13 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 )
 
 func TestCacheNeverReportsAStoredOutcomeAbsent(t *testing.T) {
-	makeID := func(commitIndex uint64) common.Hash { return common.Hash(appendNumbers(nil, commitIndex, 0, 0, 0)) }
+	makeID := func(commitIndex uint64) common.Hash {
+		return common.Hash(keyspace.AppendNumbers(nil, commitIndex, 0, 0, 0))
+	}
 	const lastIndex = 3*outcomeGenerationSize + 10
 	cache := newWriterCache(&counters{})
 	for index := uint64(1); index <= lastIndex; index++ {

@@ -3,11 +3,12 @@ package registry
 import (
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry/checkpointtable"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -15,8 +16,6 @@ import (
 
 // maxHeaderCount bounds what a checkpoint can make every replica allocate for its header table.
 const maxHeaderCount = 1 << 30
-
-type checkpointID struct{ attestorEpoch, height uint64 }
 
 // cachedCheckpoint is a checkpoint that every state from commitIndex on contains.
 type cachedCheckpoint struct {
@@ -80,7 +79,7 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 			return err
 		}
 	}
-	t.putBytes(checkpointTable.makeKey(signed.AttestorEpoch, signed.Height), t.encodeCheckpoint(signed))
+	t.putBytes(checkpointtable.ID{AttestorEpoch: signed.AttestorEpoch, Height: signed.Height}.MakeKey(), checkpointtable.Encode(signed, t.rulesVersion))
 	edited := t.editSettings()
 	edited.checkpoint, edited.awaitsCheckpoint = &signed.Checkpoint, false
 	for _, series := range t.series {
@@ -96,9 +95,9 @@ func (t *transaction) applyRotation(message *bcrv1.Rotation) error {
 	if err != nil {
 		return err
 	}
-	key := rotationTable.makeKey(rotation.Next.Epoch)
+	key := keyspace.RotationTable.MakeKey(rotation.Next.Epoch)
 	var committed bcrv1.Rotation
-	if _, err := t.getMessage(key, &committed); err != nil || proto.Equal(committed.GetNext(), rotation.Next.ToProto()) {
+	if _, err := t.tables.GetMessage(key, &committed); err != nil || proto.Equal(committed.GetNext(), rotation.Next.ToProto()) {
 		return err
 	}
 	// A set that signed conflicting checkpoints must not choose its successor.
@@ -113,12 +112,20 @@ func (t *transaction) applyRotation(message *bcrv1.Rotation) error {
 	return nil
 }
 
+func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (ledger.SignedCheckpoint, error) {
+	signed, err := checkpointtable.Load(&r.tables, r.settings.source.ID, checkpointtable.ID{AttestorEpoch: attestorEpoch, Height: height})
+	if signed == nil {
+		return ledger.SignedCheckpoint{}, cmp.Or(err, r.newRefusal(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height))
+	}
+	return *signed, nil
+}
+
 // loadCheckpoint returns a committed checkpoint, revoked or not.
 func (r *reader) loadCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint, error) {
 	if latest := r.settings.checkpoint; latest != nil && latest.AttestorEpoch == attestorEpoch && latest.Height == height {
 		return *latest, nil
 	}
-	id := checkpointID{attestorEpoch, height}
+	id := checkpointtable.ID{AttestorEpoch: attestorEpoch, Height: height}
 	if cached, ok := r.database.checkpointsByID.Get(id); ok && cached.commitIndex <= r.counters.CommitIndex {
 		return cached.checkpoint, nil
 	}
@@ -137,10 +144,10 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 		return nil, err
 	}
 	response := &bcrv1.GetCheckpointResponse{CommitIndex: uint64(v.CommitIndex()), Checkpoint: signed.ToProto(), Revoked: v.settings.isRevoked(attestorEpoch, height)}
-	err = v.scanRange(rotationTable.makeKey(), rotationTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+	err = v.tables.ScanRange(keyspace.RotationTable.MakeKey(), keyspace.RotationTable.MakeUpperBound(), func(key, value []byte) (bool, error) {
 		rotation := new(bcrv1.Rotation)
 		response.Rotations = append(response.Rotations, rotation)
-		return true, v.decodeValue(key, value, rotation)
+		return true, v.tables.DecodeValue(key, value, rotation)
 	})
 	if err != nil {
 		return nil, err
@@ -150,16 +157,13 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 
 // FindCheckpointThrough is GetCheckpoint for the latest checkpoint with at most attestorEpoch and height.
 func (v *View) FindCheckpointThrough(attestorEpoch, height uint64) (*bcrv1.GetCheckpointResponse, error) {
-	iterator, err := v.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeUpperBound()})
-	if err != nil {
-		return nil, v.database.recordFailure(err)
-	}
-	defer iterator.Close()
-	for iterator.SeekLT(append(checkpointTable.makeKey(attestorEpoch, height), 0)) {
-		attestorEpoch = readNumber(iterator.Key()[1:], 0)
-		if foundHeight := readNumber(iterator.Key()[1:], 1); foundHeight <= height {
-			return v.GetCheckpoint(attestorEpoch, foundHeight)
+	for {
+		found, err := checkpointtable.FindLastThrough(&v.tables, checkpointtable.ID{AttestorEpoch: attestorEpoch, Height: height})
+		if found == nil {
+			return nil, cmp.Or(err, error(apierror.New(apierror.NotFound, "no checkpoint through height %d is committed", height)))
+		}
+		if attestorEpoch = found.AttestorEpoch; found.Height <= height {
+			return v.GetCheckpoint(attestorEpoch, found.Height)
 		}
 	}
-	return nil, cmp.Or(v.database.recordFailure(iterator.Error()), error(apierror.New(apierror.NotFound, "no checkpoint through height %d is committed", height)))
 }

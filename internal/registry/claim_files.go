@@ -21,7 +21,7 @@ func (t *transaction) appendClaimValue(kind claimlog.Kind, sequence Sequence, va
 func (r *reader) readValues(kind claimlog.Kind, first uint64, maxCount int) ([][]byte, error) {
 	values, err := r.database.claims.ReadValues(&r.extents, kind, first, maxCount)
 	// A long scan must end when the database fails, because Store.Reopen waits for its view.
-	return values, cmp.Or(r.database.recordFailure(err), r.database.checkHealth())
+	return values, cmp.Or(r.database.RecordFailure(err), r.database.CheckHealth())
 }
 
 // readClaimValues returns the values that a log has for 1 to maxCount claims from first on.

@@ -15,7 +15,7 @@ func (r *reader) findLastIndexedClaim(key uint64, first Sequence, isMatch func(*
 	for {
 		candidates, err := r.database.claims.Index.ListSequences(query)
 		if len(candidates) == 0 || err != nil {
-			return storedClaim{}, r.database.recordFailure(err)
+			return storedClaim{}, r.database.RecordFailure(err)
 		}
 		record, err := r.getRecord(Sequence(candidates[0]))
 		if err != nil {
@@ -45,7 +45,7 @@ func (r *reader) listAddressClaims(address common.Address, candidates sequenceRa
 	for i, sequence := range indexed {
 		sequences[i] = Sequence(sequence)
 	}
-	return sequences, r.database.recordFailure(err)
+	return sequences, r.database.RecordFailure(err)
 }
 
 // scanAddressClaims calls visit for each claim that listAddressClaims returns, until it returns false or an error.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -91,7 +92,7 @@ func addSaturating[T ~uint64](value T, increment uint64) T {
 // creation. One goroutine owns it, and must close it.
 type claimLoader struct {
 	*reader
-	settlements, windowStarts, seriesClaims tableCursor
+	settlements, windowStarts, seriesClaims keyspace.Cursor
 	// readRecords is the result of the last read of the claim log, which began at firstReadSequence.
 	readRecords       [][]byte
 	firstReadSequence Sequence
@@ -102,16 +103,16 @@ type claimLoader struct {
 func (r *reader) newClaimLoader() *claimLoader {
 	return &claimLoader{
 		reader:       r,
-		settlements:  tableCursor{reader: r, table: settlementTable},
-		windowStarts: tableCursor{reader: r, table: windowStartTable},
-		seriesClaims: tableCursor{reader: r, table: seriesClaimTable},
+		settlements:  r.tables.NewCursor(keyspace.SettlementTable),
+		windowStarts: r.tables.NewCursor(keyspace.WindowStartTable),
+		seriesClaims: r.tables.NewCursor(keyspace.SeriesClaimTable),
 	}
 }
 
 func (l *claimLoader) closeCursors() {
-	l.settlements.closeIterator()
-	l.windowStarts.closeIterator()
-	l.seriesClaims.closeIterator()
+	l.settlements.Close()
+	l.windowStarts.Close()
+	l.seriesClaims.Close()
 }
 
 // readEncodedRecord reads further ahead for as long as the sequences are consecutive.
@@ -134,7 +135,7 @@ func (l *claimLoader) readEncodedRecord(sequence Sequence) ([]byte, error) {
 func (l *claimLoader) decodeRecord(sequence Sequence, record *registrypb.Claim) error {
 	encoded, err := l.readEncodedRecord(sequence)
 	if *record = (registrypb.Claim{}); err == nil && (len(encoded) == 0 || record.UnmarshalVTUnsafe(encoded) != nil) {
-		return l.database.recordCorruption("claim %d is missing or malformed", sequence)
+		return l.database.RecordCorruption("claim %d is missing or malformed", sequence)
 	}
 	return err
 }
@@ -160,12 +161,12 @@ func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 	if terms := l.recentClaims.findTerms(sequence); terms != nil && !terms.isSettled {
 		return loaded, nil
 	}
-	key, value, err := l.settlements.seekKey(settlementTable.makeKey(uint64(sequence)))
+	key, value, err := l.settlements.SeekKey(keyspace.SettlementTable.MakeKey(uint64(sequence)))
 	if key == nil || err != nil || decodeSettlementKey(key).first > sequence {
 		return loaded, err
 	}
 	loaded.settlement, loaded.settledWith = new(registrypb.Settlement), decodeSettlementKey(key)
-	return loaded, l.decodeValue(key, value, loaded.settlement)
+	return loaded, l.tables.DecodeValue(key, value, loaded.settlement)
 }
 
 // loadDeadline returns the end of the window of stored, or 0 if no tick has started the window.
@@ -183,18 +184,18 @@ func (l *claimLoader) loadOpenDeadline(sequence Sequence, windowMs uint64) (Cloc
 }
 
 // loadWindowStart returns the start that a tick gave to the window of sequence, which must not exceed StartedThrough.
-func (r *reader) loadWindowStart(windowStarts *tableCursor, sequence Sequence) (ClockReading, error) {
+func (r *reader) loadWindowStart(windowStarts *keyspace.Cursor, sequence Sequence) (ClockReading, error) {
 	if terms := r.recentClaims.findTerms(sequence); terms != nil {
 		return terms.windowStartMs, nil
 	}
-	_, value, err := windowStarts.seekKey(windowStartTable.makeKey(uint64(sequence)))
+	_, value, err := windowStarts.SeekKey(keyspace.WindowStartTable.MakeKey(uint64(sequence)))
 	if err != nil {
 		return 0, err
 	}
-	if len(value) != numberSize {
-		return 0, r.database.recordCorruption("window start of claim %d is missing", sequence)
+	if len(value) != keyspace.NumberSize {
+		return 0, r.database.RecordCorruption("window start of claim %d is missing", sequence)
 	}
-	return ClockReading(readNumber(value, 0)), nil
+	return ClockReading(keyspace.ReadNumber(value, 0)), nil
 }
 
 // scanRecords calls visit for up to maxCount claims from fromSequence. record is valid only during the call.

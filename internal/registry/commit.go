@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
 )
 
@@ -20,19 +21,30 @@ type pendingNode struct {
 	head walletrecord.Head
 }
 
+// pendingWrites is the input of a commit.
+type pendingWrites struct {
+	keyspace.WriteBuffer
+	nodes []pendingNode
+}
+
+func (w *pendingWrites) discardWrites() {
+	w.ClearWrites()
+	w.nodes = w.nodes[:0]
+}
+
 // commit is the part of a transaction's writes that no decision of the next transaction usually depends on: the wallet nodes, and
 // the pairs for Pebble. It runs beside that transaction, and at most one is unfinished at any time.
 //
 // The transaction's View is published at once. A read that needs one of these writes waits until done is closed, whether the
 // view or the writer makes it. So both see exactly their commit position, and a verdict rarely waits.
 //
-// A commit is also the tableReader of its View.
+// A commit is also the keyspace.Source of its View.
 type commit struct {
 	done chan struct{}
 	// previousSequence is the last claim whose wallet node an earlier commit has written.
 	previousSequence Sequence
-	// writtenTables has the tables in which the commit changes a key.
-	writtenTables [addressChangeTable + 1]bool
+	// writeCounts has the number of the commit's writes to each table.
+	writeCounts [keyspace.TableCount]int
 
 	// These are set when done is closed. snapshot is never nil then, but lacks writes after an error.
 	snapshot *pebble.Snapshot
@@ -47,22 +59,23 @@ func newFinishedCommit(db *database) *commit {
 }
 
 // startCommit takes over writes, which belong to a transaction that began with previous. The caller must close the result.
-func (d *database) startCommit(writes *writeBuffer, previous *state) *commit {
+func (d *database) startCommit(writes *pendingWrites, previous *state) *commit {
 	d.waitForCommit()
 	started, extents := &commit{done: make(chan struct{}), previousSequence: previous.counters.LastSequence}, previous.extents
+	started.writeCounts = writes.CountWrites()
 	writeCount := len(writes.nodes)
-	for i := range writes.tables {
-		started.writtenTables[i], writeCount = len(writes.tables[i].writes) > 0, writeCount+len(writes.tables[i].writes)
+	for _, count := range started.writeCounts {
+		writeCount += count
 	}
 	run := func() {
 		defer close(started.done)
 		// The nodes come first, because Pebble may flush the extents at any time.
 		err := d.appendNodes(writes.nodes, &extents)
 		if err == nil {
-			err = writes.commitWrites()
+			err = writes.CommitWrites()
 		}
-		writes.clearWrites()
-		started.snapshot, started.err = d.pebble.NewSnapshot(), d.recordFailure(err)
+		writes.discardWrites()
+		started.snapshot, started.err = d.pebble.NewSnapshot(), d.RecordFailure(err)
 	}
 	if d.lastCommit = started; writeCount > maxInlineWriteCount {
 		go run()
@@ -75,6 +88,13 @@ func (d *database) startCommit(writes *writeBuffer, previous *state) *commit {
 // waitForCommit returns once every transaction is in Pebble, or has failed d. Only the writer may call it.
 func (d *database) waitForCommit() {
 	if d.lastCommit != nil {
+		<-d.lastCommit.done
+	}
+}
+
+// waitForTable is waitForCommit, unless the last commit does not change table.
+func (d *database) waitForTable(table keyspace.Table) {
+	if d.lastCommit != nil && d.lastCommit.writeCounts[table] > 0 {
 		<-d.lastCommit.done
 	}
 }
@@ -110,7 +130,7 @@ func (c *commit) waitForNode(sequence Sequence) error {
 	return c.err
 }
 
-// Get implements tableReader.
+// Get implements keyspace.Source.
 func (c *commit) Get(key []byte) ([]byte, io.Closer, error) {
 	if <-c.done; c.err != nil {
 		return nil, nil, c.err
@@ -118,7 +138,7 @@ func (c *commit) Get(key []byte) ([]byte, io.Closer, error) {
 	return c.snapshot.Get(key)
 }
 
-// NewIter implements tableReader.
+// NewIter implements keyspace.Source.
 func (c *commit) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
 	if <-c.done; c.err != nil {
 		return nil, c.err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -49,7 +50,7 @@ func (s *Store) writeGenesis(db *database) error {
 			record.GenesisBalances = append(record.GenesisBalances, &bcrv1.Balance{Account: hexfield.FormatAddress(next.account), Amount: next.amount})
 		}
 		decisionCount += uint64(len(chunk))
-		txn.putMessage(feedTable.makeKey(0, decisionCount-1), &record)
+		txn.putMessage(keyspace.FeedTable.MakeKey(0, decisionCount-1), &record)
 	}
 	if err := txn.commitAndWait(); err != nil {
 		return err

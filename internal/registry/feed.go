@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -28,7 +29,7 @@ func countDecisions(record *registrypb.FeedRecord) int {
 func (t *transaction) appendFeed(record *registrypb.FeedRecord) {
 	if count := countDecisions(record); count > 0 {
 		record.ClockMs = uint64(t.counters.ClockMs)
-		t.putMessage(feedTable.makeKey(uint64(t.counters.CommitIndex), uint64(count-1)), record)
+		t.putMessage(keyspace.FeedTable.MakeKey(uint64(t.counters.CommitIndex), uint64(count-1)), record)
 	}
 }
 
@@ -44,11 +45,11 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex CommitIndex)
 	}
 	page := &feedPage{
 		claimLoader: v.newClaimLoader(),
-		feed:        tableCursor{reader: &v.reader, table: feedTable},
+		feed:        v.tables.NewCursor(keyspace.FeedTable),
 		next:        &bcrv1.Cursor{RegistryEpoch: v.Epoch(), CommitIndex: from.GetCommitIndex(), Ordinal: from.GetOrdinal()},
 	}
 	defer page.closeCursors()
-	defer page.feed.closeIterator()
+	defer page.feed.Close()
 	completeIndex, err := page.appendDecisions(throughCommitIndex)
 	if err != nil {
 		return nil, nil, err
@@ -56,11 +57,11 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex CommitIndex)
 	return &bcrv1.StreamDecisionsResponse{CommitIndex: uint64(completeIndex), Decisions: page.decisions}, page.next, nil
 }
 
-// feedPage merges the two sources of decisions by commit index: claimTable for seals, and feedTable for the rest.
+// feedPage merges the two sources of decisions by commit index: keyspace.ClaimTable for seals, and keyspace.FeedTable for the rest.
 // An entry is one command, so no commit index is in both. The ordinal of a seal is its position among those of its entry.
 type feedPage struct {
 	*claimLoader
-	feed        tableCursor
+	feed        keyspace.Cursor
 	next        *bcrv1.Cursor
 	decisions   []*bcrv1.Decision
 	filterBytes int
@@ -89,10 +90,10 @@ func (p *feedPage) appendDecisions(throughIndex CommitIndex) (CommitIndex, error
 			// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
 			return CommitIndex(p.next.GetCommitIndex()), nil
 		}
-		key, value, err := p.feed.seekKey(feedTable.makeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
+		key, value, err := p.feed.SeekKey(keyspace.FeedTable.MakeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
 		switch {
 		case err != nil:
-		case key != nil && CommitIndex(readNumber(key[1:], 0)) <= min(getSealIndex(seal), throughIndex):
+		case key != nil && CommitIndex(keyspace.ReadNumber(key[1:], 0)) <= min(getSealIndex(seal), throughIndex):
 			err = p.appendRecord(key, value)
 		case getSealIndex(seal) <= throughIndex:
 			err = p.appendSeal(storedClaim{sequence: sequence, record: seal})
@@ -164,14 +165,14 @@ func (p *feedPage) appendSeal(sealed storedClaim) error {
 // appendRecord appends the decisions of one feed record that do not precede the cursor.
 func (p *feedPage) appendRecord(key, value []byte) error {
 	var record registrypb.FeedRecord
-	if err := p.decodeValue(key, value, &record); err != nil {
+	if err := p.tables.DecodeValue(key, value, &record); err != nil {
 		return err
 	}
 	count := countDecisions(&record)
 	if count == 0 {
-		return p.database.recordCorruption("feed record %x is empty", key)
+		return p.database.RecordCorruption("feed record %x is empty", key)
 	}
-	commitIndex, firstOrdinal := readNumber(key[1:], 0), uint32(readNumber(key[1:], 1))+1-uint32(count)
+	commitIndex, firstOrdinal := keyspace.ReadNumber(key[1:], 0), uint32(keyspace.ReadNumber(key[1:], 1))+1-uint32(count)
 	for i := range count {
 		ordinal := firstOrdinal + uint32(i)
 		if commitIndex == p.next.GetCommitIndex() && ordinal < p.next.GetOrdinal() {

@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -46,7 +47,7 @@ func sortBalances(balances map[common.Address]uint64) []initialBalance {
 		sorted = append(sorted, initialBalance{account, amount})
 	}
 	slices.SortFunc(sorted, func(left, right initialBalance) int {
-		if order := cmp.Compare(readNumber(left.account[:], 0), readNumber(right.account[:], 0)); order != 0 {
+		if order := cmp.Compare(keyspace.ReadNumber(left.account[:], 0), keyspace.ReadNumber(right.account[:], 0)); order != 0 {
 			return order
 		}
 		return left.account.Cmp(right.account)
@@ -65,16 +66,16 @@ func hashInitialState(initial *genesis.Genesis) Fingerprint {
 	balances := sha256.New()
 	var series, pair []byte
 	for _, next := range sortBalances(initial.Balances) {
-		pair = appendNumbers(append(pair[:0], next.account[:]...), next.amount)
+		pair = keyspace.AppendNumbers(append(pair[:0], next.account[:]...), next.amount)
 		balances.Write(pair)
 	}
 	for _, definition := range initial.Series {
-		series = protowire.AppendBytes(series, appendMessage(nil, definition.ToProto()))
+		series = protowire.AppendBytes(series, keyspace.AppendMessage(nil, definition.ToProto()))
 	}
 	return Fingerprint(fmt.Sprintf("registry_id=%.8x,source=%.8x,balances=%.8x,limits=%.8x,sweep=%.8x,series=%.8x,designated_accounts=%.8x",
-		sha256.Sum256(initial.RegistryID[:]), sha256.Sum256(appendMessage(nil, source)), balances.Sum(nil),
-		sha256.Sum256(appendMessage(nil, initial.Limits.ToProto())), sha256.Sum256(appendMessage(nil, initial.Sweep.ToProto())),
-		sha256.Sum256(series), sha256.Sum256(appendMessage(nil, initial.DesignatedAccounts.ToProto()))))
+		sha256.Sum256(initial.RegistryID[:]), sha256.Sum256(keyspace.AppendMessage(nil, source)), balances.Sum(nil),
+		sha256.Sum256(keyspace.AppendMessage(nil, initial.Limits.ToProto())), sha256.Sum256(keyspace.AppendMessage(nil, initial.Sweep.ToProto())),
+		sha256.Sum256(series), sha256.Sum256(keyspace.AppendMessage(nil, initial.DesignatedAccounts.ToProto()))))
 }
 
 // listDifferences returns the names of the fields that both fingerprints have, with different values.
@@ -154,8 +155,8 @@ func (s *Store) openWithoutFingerprint() error {
 		original.Attestors = view.settings.attestors
 	}
 	var record registrypb.FeedRecord
-	err := view.scanRange(feedTable.makeKey(0), feedTable.makeKey(1), func(key, value []byte) (bool, error) {
-		err := view.decodeValue(key, value, &record)
+	err := view.tables.ScanRange(keyspace.FeedTable.MakeKey(0), keyspace.FeedTable.MakeKey(1), func(key, value []byte) (bool, error) {
+		err := view.tables.DecodeValue(key, value, &record)
 		for _, balance := range record.GetGenesisBalances() {
 			original.Balances[common.HexToAddress(balance.GetAccount())] = balance.GetAmount()
 		}

@@ -2,12 +2,14 @@ package registry
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/checkpointtable"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -35,13 +37,12 @@ func (r *reader) conflictsWithEarlierEpoch(signed ledger.Checkpoint) (bool, erro
 	if latest := r.settings.checkpoint; latest == nil || signed.Height > latest.Height {
 		return false, nil
 	}
-	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeKey(signed.AttestorEpoch)})
-	if err != nil {
-		return false, r.database.recordFailure(err)
-	}
-	defer iterator.Close()
-	for valid := iterator.Last(); valid; valid = iterator.SeekLT(checkpointTable.makeKey(signed.AttestorEpoch)) {
-		signed.AttestorEpoch = readNumber(iterator.Key()[1:], 0)
+	for {
+		earlier, err := checkpointtable.FindLastBefore(&r.tables, checkpointtable.ID{AttestorEpoch: signed.AttestorEpoch})
+		if earlier == nil {
+			return false, err
+		}
+		signed.AttestorEpoch = earlier.AttestorEpoch
 		switch committed, err := r.loadCheckpoint(signed.AttestorEpoch, signed.Height); {
 		case apierror.ReasonOf(err) == apierror.NotFound:
 		case err != nil:
@@ -50,7 +51,6 @@ func (r *reader) conflictsWithEarlierEpoch(signed ledger.Checkpoint) (bool, erro
 			return true, nil
 		}
 	}
-	return false, r.database.recordFailure(iterator.Error())
 }
 
 func (t *transaction) freezeRegistry() {
@@ -136,15 +136,11 @@ func (r *reader) FindLastSignedMessage(epoch uint64) (*SignedMessage, error) {
 		verify := func(attestors ledger.AttestorSet) error { return attestors.VerifyRotation(sourceID, *rotation) }
 		return &SignedMessage{"the next rotation", rotation.Attestations, verify}, nil
 	}
-	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(epoch), UpperBound: checkpointTable.makeKey(epoch + 1)})
-	if err != nil {
-		return nil, r.database.recordFailure(err)
+	last, err := checkpointtable.FindLastThrough(&r.tables, checkpointtable.ID{AttestorEpoch: epoch, Height: math.MaxUint64})
+	if last == nil || last.AttestorEpoch != epoch {
+		return nil, err
 	}
-	defer iterator.Close()
-	if !iterator.Last() {
-		return nil, r.database.recordFailure(iterator.Error())
-	}
-	checkpoint, err := r.loadSignedCheckpoint(epoch, readNumber(iterator.Key()[1:], 1))
+	checkpoint, err := r.loadSignedCheckpoint(epoch, last.Height)
 	verify := func(attestors ledger.AttestorSet) error { return attestors.VerifyCheckpoint(sourceID, checkpoint) }
 	return &SignedMessage{"that epoch's last checkpoint", checkpoint.Attestations, verify}, err
 }
@@ -152,7 +148,7 @@ func (r *reader) FindLastSignedMessage(epoch uint64) (*SignedMessage, error) {
 // FindRotationFrom returns the rotation that ended the attestor epoch, or nil.
 func (r *reader) FindRotationFrom(epoch uint64) (*ledger.Rotation, error) {
 	var message bcrv1.Rotation
-	if found, err := r.getMessage(rotationTable.makeKey(epoch+1), &message); !found || err != nil {
+	if found, err := r.tables.GetMessage(keyspace.RotationTable.MakeKey(epoch+1), &message); !found || err != nil {
 		return nil, err
 	}
 	rotation, err := ledger.RotationFromProto(&message)
@@ -164,19 +160,15 @@ func (r *reader) FindRotationFrom(epoch uint64) (*ledger.Rotation, error) {
 
 // findLatestValidCheckpoint returns the last committed checkpoint that is not revoked, or nil.
 func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
-	iterator, err := r.tables.NewIter(&pebble.IterOptions{LowerBound: checkpointTable.makeKey(), UpperBound: checkpointTable.makeUpperBound()})
-	if err != nil {
-		return nil, r.database.recordFailure(err)
+	id, err := checkpointtable.FindLastThrough(&r.tables, checkpointtable.ID{AttestorEpoch: math.MaxUint64, Height: math.MaxUint64})
+	for id != nil && r.settings.isRevoked(id.AttestorEpoch, id.Height) {
+		id, err = checkpointtable.FindLastBefore(&r.tables, *id)
 	}
-	defer iterator.Close()
-	for valid := iterator.Last(); valid; valid = iterator.Prev() {
-		epoch, height := readNumber(iterator.Key()[1:], 0), readNumber(iterator.Key()[1:], 1)
-		if !r.settings.isRevoked(epoch, height) {
-			checkpoint, err := r.loadCheckpoint(epoch, height)
-			return &checkpoint, err
-		}
+	if id == nil {
+		return nil, err
 	}
-	return nil, r.database.recordFailure(iterator.Error())
+	checkpoint, err := r.loadCheckpoint(id.AttestorEpoch, id.Height)
+	return &checkpoint, err
 }
 
 // ListRevocations returns the revocation of each unfreeze, oldest first. The caller must not modify them.

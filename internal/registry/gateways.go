@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -32,7 +33,7 @@ func buildVerification(seal *Seal) *registrypb.GatewayVerification {
 
 // EncodeGatewayRevocation returns the command after which no seal from the gateway is applied.
 func EncodeGatewayRevocation(gatewayID uint64) []byte {
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_RevokeGateway{RevokeGateway: gatewayID}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_RevokeGateway{RevokeGateway: gatewayID}})
 }
 
 func (t *transaction) applyGatewayRevocation(gatewayID uint64) error {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/statuscounts"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -51,8 +52,11 @@ func (v *View) scanCandidates(query ClaimQuery, candidates sequenceRange, visit 
 	if address := cmp.Or(query.Subject, query.Account); address != nil {
 		return v.scanAddressClaims(*address, candidates, query.NewestFirst, visit)
 	}
-	_, err := v.scanMatchingBuckets(query, candidates, bucketShifts[:], visit)
-	return err
+	counted := statuscounts.Query{
+		Tables: &v.tables, LastSequence: v.LastSequence(), Status: query.Status, IsDescending: query.NewestFirst,
+		RequiresSeries: query.SeriesID != 0, ExcludesSeries: query.ExcludeSeries, RequiresDisproof: query.HasLateEvidence != nil && *query.HasLateEvidence,
+	}
+	return counted.ScanCandidates(candidates.first, candidates.last, visit)
 }
 
 // ListClaims returns one page of the claims that query selects.

@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -89,7 +90,7 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	t.separateSettlement(target)
 	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil { // Earlier rules kept no proof.
 		target.settlement.Omission = proof.ToProto()
-		t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)
+		t.putMessage(keyspace.SettlementTable.MakeKey(uint64(target.sequence)), target.settlement)
 	}
 	if isNew, err := t.deduplicateEvidence(target, &proof.Event); err != nil || !isNew {
 		return err
@@ -103,10 +104,10 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return err
 	}
 	if !target.settlement.GetHasLateEvidence() {
-		t.countDisproof(target)
+		t.cache.counts.CountDisproof(&t.tables, target.sequence, target.isInSeries())
 	}
 	target.settlement.HasLateEvidence = true
-	t.putMessage(settlementTable.makeKey(uint64(target.sequence)), target.settlement)
+	t.putMessage(keyspace.SettlementTable.MakeKey(uint64(target.sequence)), target.settlement)
 	evidence := &bcrv1.Evidence{ClaimId: getID(target.record).Hex(), Event: proof.Event.ToProto()}
 	if subject := getSubject(target.record); subject != nil {
 		evidence.Subject = hexfield.FormatAddress(*subject)
@@ -118,11 +119,15 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 // deduplicateEvidence reports whether event must be stored as evidence against target, and does so only once.
 func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Event) (isNew bool, _ error) {
 	if t.rulesVersion == 0 {
-		isLatest, err := t.isLatestMatch(target.record, event)
+		subject := getSubject(target.record)
+		if subject == nil {
+			return target.isCoverage(), nil
+		}
+		isLatest, err := t.getMatchIndex().IsLatest(*subject, event)
 		return isLatest || target.isCoverage(), err
 	}
-	key := evidenceTable.makeKey(uint64(target.sequence), event.Height, uint64(event.LogIndex))
-	stored, err := t.getBytes(key)
+	key := keyspace.EvidenceTable.MakeKey(uint64(target.sequence), event.Height, uint64(event.LogIndex))
+	stored, err := t.tables.GetBytes(key)
 	if err != nil || stored != nil || target.getStatus() == statusRefuted && proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
 		return false, err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/commandid"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -13,7 +14,7 @@ import (
 // other command of the operator was applied after id.AfterIndex.
 func EncodeOperatorCommand(id commandid.ID, command []byte) []byte {
 	// Concatenated messages decode as their union.
-	return appendMessage(slices.Clip(command), &registrypb.Command{OperatorCommandId: &registrypb.OperatorCommandId{AfterIndex: id.AfterIndex, Nonce: id.Nonce}})
+	return keyspace.AppendMessage(slices.Clip(command), &registrypb.Command{OperatorCommandId: &registrypb.OperatorCommandId{AfterIndex: id.AfterIndex, Nonce: id.Nonce}})
 }
 
 func (t *transaction) applyOperatorCommand(command *registrypb.Command, entry *statemachine.Entry) (result Result, err error) {

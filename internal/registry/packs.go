@@ -105,7 +105,7 @@ func (v *View) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ 
 		}
 		var stored registrypb.Pack
 		if stored.UnmarshalVTUnsafe(values[0]) != nil || len(stored.GetName()) != common.HashLength {
-			return nil, v.database.recordCorruption("pack %d is missing or malformed", number)
+			return nil, v.database.RecordCorruption("pack %d is missing or malformed", number)
 		}
 		packs = append(packs, Pack{
 			Number: number, Name: common.Hash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 )
 
 // pinLifetimeMs is the time on the challenge clock within which HashPinnedState must be called after the pin.
@@ -43,8 +44,8 @@ func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 	digest := sha256.New()
 	var pair []byte
 	reportProgress := progress.GetListener(ctx)
-	// appliedTable is left out: at a pin, it depends on how the entries were batched.
-	err := v.scanState(appliedTable.makeUpperBound(), func(key, value []byte) error {
+	// keyspace.AppliedTable is left out: at a pin, it depends on how the entries were batched.
+	err := v.scanState(keyspace.AppliedTable.MakeUpperBound(), func(key, value []byte) error {
 		pair = protowire.AppendBytes(protowire.AppendBytes(pair[:0], key), value)
 		digest.Write(pair)
 		reportProgress()
@@ -52,7 +53,7 @@ func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 	})
 	if err == nil {
 		if err = v.database.claims.Index.VerifyFiles(ctx); ctx.Err() == nil {
-			err = v.database.recordFailure(err)
+			err = v.database.RecordFailure(err)
 		}
 	}
 	return common.Hash(digest.Sum(nil)), err

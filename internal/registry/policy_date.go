@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/policy"
 )
@@ -66,7 +67,7 @@ func (t *transaction) recordPolicyDate() error {
 
 // EncodePolicyDate returns the command that advances the policy date.
 func EncodePolicyDate(date string) []byte {
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_PolicyDate{PolicyDate: date}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_PolicyDate{PolicyDate: date}})
 }
 
 func (t *transaction) applyPolicyDate(date string) error {

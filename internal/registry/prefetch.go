@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 )
 
 // prefetchedClaimCount is the number of the claims whose cache misses overlap. See journal/apply-without-disk-reads.md.
@@ -18,7 +19,7 @@ func (t *transaction) prefetchSeals(seals []decodedSeal) {
 		index.PrefetchKey(queue, claimlog.HashID(getID(record)))
 		addresses = append(addresses, getAccount(record))
 		if subject := getSubject(record); subject != nil {
-			if t.prefetchVersions(HashWallet(*subject)); *subject != getAccount(record) {
+			if t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, walletversions.HashWallet(*subject)); *subject != getAccount(record) {
 				addresses = append(addresses, *subject)
 			}
 		}
@@ -34,13 +35,7 @@ func (t *transaction) prefetchSettlements(claims []claimTerms) {
 	accounts := make([]common.Address, 0, prefetchedClaimCount)
 	for i := range claims {
 		accounts = append(accounts, claims[i].account)
-		t.prefetchVersions(claims[i].walletSlots)
+		t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, claims[i].walletSlots)
 	}
 	t.database.addresses.PrefetchRows(&t.cache.prefetches, accounts)
-}
-
-func (t *transaction) prefetchVersions(slots WalletSlots) {
-	for _, slot := range slots {
-		t.cache.prefetches.AddUint64(&t.database.walletVersions[slot][CoverageGain])
-	}
 }

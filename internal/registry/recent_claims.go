@@ -1,6 +1,9 @@
 package registry
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
+)
 
 const (
 	// maxRecentClaimCount takes 128 MiB.
@@ -14,7 +17,7 @@ type claimTerms struct {
 	account common.Address
 	// hasSubject reports that walletSlots is set.
 	hasSubject, isInSeries, isSettled bool
-	walletSlots                       WalletSlots
+	walletSlots                       walletversions.Slots
 	bond, windowMs                    uint64
 	sealIndex                         CommitIndex
 	// windowStartMs is set only in a recentClaims, once a tick has started the window.
@@ -27,7 +30,7 @@ func (c storedClaim) getTerms() claimTerms {
 		bond: c.record.GetBond(), windowMs: c.record.GetWindowMs(), sealIndex: getSealIndex(c.record),
 	}
 	if subject := getSubject(c.record); subject != nil {
-		terms.hasSubject, terms.walletSlots = true, HashWallet(*subject)
+		terms.hasSubject, terms.walletSlots = true, walletversions.HashWallet(*subject)
 	}
 	return terms
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -125,5 +126,5 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 		}
 		batch.Seals[i] = registrypb.AppendEncoded(nil, message)
 	}
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
 }

@@ -6,20 +6,21 @@ import (
 	"math/bits"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
 
-// This file keeps the runs of each series and seriesClaimTable in step with the status of its claims.
+// This file keeps the runs of each series and keyspace.SeriesClaimTable in step with the status of its claims.
 
 // makeSeriesClaimKey returns a key that ascends with end: the series id and the height before end.Height as one 128-bit
 // number, and then end.LogIndex unless it is 0.
 func makeSeriesClaimKey(seriesID uint64, end claim.Bound) []byte {
 	height, borrow := bits.Sub64(end.Height, 1, 0)
 	if end.LogIndex == 0 {
-		return seriesClaimTable.makeKey(seriesID-borrow, height)
+		return keyspace.SeriesClaimTable.MakeKey(seriesID-borrow, height)
 	}
-	return seriesClaimTable.makeKey(seriesID-borrow, height, uint64(end.LogIndex))
+	return keyspace.SeriesClaimTable.MakeKey(seriesID-borrow, height, uint64(end.LogIndex))
 }
 
 // makeSeriesSeekKey returns the lowest key of a claim that ends after position.
@@ -36,7 +37,7 @@ func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
 
 // loadSeriesClaim returns the claim of a series that covers position, which must be in a run. It loads no settlement.
 func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (storedClaim, error) {
-	_, value, err := l.seriesClaims.seekKey(makeSeriesSeekKey(seriesID, position))
+	_, value, err := l.seriesClaims.SeekKey(makeSeriesSeekKey(seriesID, position))
 	if err != nil {
 		return storedClaim{}, err
 	}
@@ -44,7 +45,7 @@ func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (st
 	record, err := l.loadRecord(Sequence(sequence))
 	if record.GetSeriesId() != seriesID || position.IsBefore(claim.RangeFromProto(record).From) {
 		// After a storage failure, this returns that failure.
-		err = l.database.recordCorruption("claim of series %d at height %s is missing", seriesID, position)
+		err = l.database.RecordCorruption("claim of series %d at height %s is missing", seriesID, position)
 	}
 	return storedClaim{sequence: Sequence(sequence), record: record}, err
 }
@@ -56,14 +57,14 @@ func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	seriesruns.InsertRun(series, seriesruns.Run{Range: sealed.getRange(), FinalEnd: sealed.getRange().From})
 	t.putBytes(encodeSeriesClaim(sealed))
 	if record.GetThroughHeight() < record.GetCheckpointHeight() {
-		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
+		t.putBytes(keyspace.BackfillTable.MakeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
 	}
 }
 
 // removeSeriesClaim converts the range of stored into a gap, unless the claim has been removed before.
 func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ error) {
 	key, expected := encodeSeriesClaim(stored)
-	if current, err := t.getBytes(key); err != nil || !bytes.Equal(current, expected) {
+	if current, err := t.tables.GetBytes(key); err != nil || !bytes.Equal(current, expected) {
 		return false, err
 	}
 	t.deleteKey(key)
@@ -118,7 +119,7 @@ func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (du
 }
 
 // revokeSeriesClaims removes from all series the claims whose checkpoint is above lastGoodHeight, and the skipped
-// blocks above it. Such a claim is in backfillTable, or ends at its checkpoint and is thus in a suffix of its series.
+// blocks above it. Such a claim is in keyspace.BackfillTable, or ends at its checkpoint and is thus in a suffix of its series.
 func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	firstRevokedHeight := addSaturating(lastGoodHeight, 1)
 	loader := t.newClaimLoader()
@@ -128,9 +129,9 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 			return err
 		}
 	}
-	return t.scanRange(backfillTable.makeKey(firstRevokedHeight), backfillTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+	return t.tables.ScanRange(keyspace.BackfillTable.MakeKey(firstRevokedHeight), keyspace.BackfillTable.MakeUpperBound(), func(key, _ []byte) (bool, error) {
 		t.deleteKey(key)
-		revoked, err := loader.loadClaim(Sequence(readNumber(key[1:], 1)))
+		revoked, err := loader.loadClaim(Sequence(keyspace.ReadNumber(key[1:], 1)))
 		if err == nil {
 			_, err = t.removeSeriesClaim(revoked)
 		}

@@ -4,22 +4,24 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 )
 
 // sequenceRange is the claims from first through last. Consecutive claims that become final in one tick with one deadline
-// share a key of settlementTable.
+// share a key of keyspace.SettlementTable.
 type sequenceRange struct{ first, last Sequence }
 
 func (r sequenceRange) makeSettlementKey() []byte {
 	if r.first == r.last {
-		return settlementTable.makeKey(uint64(r.last))
+		return keyspace.SettlementTable.MakeKey(uint64(r.last))
 	}
-	return settlementTable.makeKey(uint64(r.last), uint64(r.first))
+	return keyspace.SettlementTable.MakeKey(uint64(r.last), uint64(r.first))
 }
 
 func decodeSettlementKey(key []byte) sequenceRange {
-	return sequenceRange{first: Sequence(readNumber(key[len(key)-numberSize:], 0)), last: Sequence(readNumber(key[1:], 0))}
+	return sequenceRange{first: Sequence(keyspace.ReadNumber(key[len(key)-keyspace.NumberSize:], 0)), last: Sequence(keyspace.ReadNumber(key[1:], 0))}
 }
 
 const sequencesPerWord = 64
@@ -27,7 +29,7 @@ const sequencesPerWord = 64
 // settledSet is a bitmap of the settled claims of one state, whose words are loaded on demand. Spans are not in seal
 // order, so a seek for each would cost ten times as much as their scan.
 type settledSet struct {
-	cursor tableCursor
+	cursor keyspace.Cursor
 	words  map[Sequence]uint64
 }
 
@@ -48,7 +50,7 @@ func (s *settledSet) containsClaim(sequence Sequence) (_ bool, err error) {
 
 func (s *settledSet) loadWord(first Sequence) (word uint64, _ error) {
 	for next, end := first, first+sequencesPerWord; next < end; {
-		key, _, err := s.cursor.seekKey(settlementTable.makeKey(uint64(next)))
+		key, _, err := s.cursor.SeekKey(keyspace.SettlementTable.MakeKey(uint64(next)))
 		if key == nil || err != nil {
 			return word, err
 		}
@@ -81,7 +83,7 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, first Sequ
 	if t.counters.OpenClaimCount -= uint64(len(claims)); t.counters.OpenClaimCount == 0 {
 		t.counters.SettledThrough = t.counters.LastSequence
 	}
-	t.countSettlements(settled, claims[0].isInSeries, settlement.GetStatus())
+	t.cache.counts.CountSettlements(&t.tables, settled.first, settled.last, claims[0].isInSeries, settlement.GetStatus())
 	for i := range claims {
 		open, sequence := &claims[i], first+Sequence(i)
 		if recent := t.recentClaims.findTerms(sequence); recent != nil {
@@ -89,7 +91,7 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, first Sequ
 		}
 		if open.hasSubject && settlement.GetStatus() == statusFinal {
 			t.maxFinalSequence = max(t.maxFinalSequence, sequence)
-			t.recordWalletChange(open.walletSlots, CoverageGain)
+			t.recordWalletChange(open.walletSlots, walletversions.CoverageGain)
 		}
 		if err := t.releaseBond(open.account, open.bond, settlement); err != nil {
 			return err

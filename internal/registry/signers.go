@@ -6,18 +6,19 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
 // makeSignerKey starts with the hash of the genesis signers, so that a genesis with new signers, as after a restore,
 // starts without successions.
 func makeSignerKey(genesisSet common.Hash, sequence uint64) []byte {
-	return appendNumbers(signerTable.makeBytesKey(genesisSet[:]), sequence)
+	return keyspace.AppendNumbers(keyspace.SignerTable.MakeBytesKey(genesisSet[:]), sequence)
 }
 
 // EncodeSignerChange returns the command that appends change, whose signatures the proposer has verified.
 func EncodeSignerChange(change *registrypb.SignerChange) []byte {
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SignerChange{SignerChange: change}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SignerChange{SignerChange: change}})
 }
 
 func (t *transaction) applySignerChange(change *registrypb.SignerChange) error {
@@ -35,9 +36,9 @@ func (t *transaction) applySignerChange(change *registrypb.SignerChange) error {
 
 // ListSignerChanges returns the successors of the signer set with the hash genesisSet, in order.
 func (r *reader) ListSignerChanges(genesisSet common.Hash) (changes []*registrypb.SignerChange, err error) {
-	err = r.scanRange(makeSignerKey(genesisSet, 0), makeSignerKey(genesisSet, math.MaxUint64), func(key, value []byte) (bool, error) {
+	err = r.tables.ScanRange(makeSignerKey(genesisSet, 0), makeSignerKey(genesisSet, math.MaxUint64), func(key, value []byte) (bool, error) {
 		changes = append(changes, new(registrypb.SignerChange))
-		return true, r.decodeValue(key, value, changes[len(changes)-1])
+		return true, r.tables.DecodeValue(key, value, changes[len(changes)-1])
 	})
 	return changes, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
 )
@@ -36,42 +37,42 @@ func (v *View) WriteSnapshot(writer io.Writer) error {
 	return snapshotstream.Write(writer, statedir.FormatVersion, func(visit snapshotstream.Visitor) error { return v.scanState(nil, visit) })
 }
 
-// scanState visits each replicated pair from lower on, in key order, wherever it is stored. lower precedes addressTable.
+// scanState visits each replicated pair from lower on, in key order, wherever it is stored. lower precedes keyspace.AddressTable.
 func (v *View) scanState(lower []byte, visit snapshotstream.Visitor) error {
 	// An error of visit must not fail the database. A long scan must end if that has failed, because Store.Reopen waits for its view.
 	var visitErr error
 	visitChecked := func(key, value []byte) error {
-		if visitErr = v.database.checkHealth(); visitErr == nil {
+		if visitErr = v.database.CheckHealth(); visitErr == nil {
 			visitErr = visit(key, value)
 		}
 		return visitErr
 	}
-	scanPebbleBefore := func(end table) error {
+	scanPebbleBefore := func(end keyspace.Table) error {
 		start := lower
-		lower = end.makeUpperBound()
-		return v.scanRange(start, end.makeKey(), func(key, value []byte) (bool, error) { return true, visitChecked(key, value) })
+		lower = end.MakeUpperBound()
+		return v.tables.ScanRange(start, end.MakeKey(), func(key, value []byte) (bool, error) { return true, visitChecked(key, value) })
 	}
-	err := scanPebbleBefore(addressTable)
+	err := scanPebbleBefore(keyspace.AddressTable)
 	if err == nil {
-		err = v.addresses.ScanRows(v.tables, visitChecked)
+		err = v.addresses.ScanRows(v.tables.Source, visitChecked)
 	}
-	for kind, logged := range loggedTables {
+	for kind, logged := range keyspace.LoggedTables {
 		if err == nil {
 			err = scanPebbleBefore(logged)
 		}
-		if key := logged.makeKey(0); err == nil {
+		if key := logged.MakeKey(0); err == nil {
 			err = v.database.claims.ScanValues(&v.extents, claimlog.Kind(kind), 1, func(number uint64, value []byte) error {
-				return visitChecked(appendNumbers(key[:1], number), value)
+				return visitChecked(keyspace.AppendNumbers(key[:1], number), value)
 			})
 		}
 	}
 	if err == nil {
-		err = scanPebbleBefore(firstLocalTable)
+		err = scanPebbleBefore(keyspace.FirstLocalTable)
 	}
 	if visitErr != nil {
 		return visitErr
 	}
-	return v.database.recordFailure(err)
+	return v.database.RecordFailure(err)
 }
 
 // RestoreSnapshot atomically and durably replaces the state. It reads nothing past the end of the snapshot.
@@ -107,7 +108,7 @@ func fillDatabase(db *database, scan func(snapshotstream.Visitor) error) error {
 		return err
 	}
 	err = db.pebble.Ingest(context.Background(), builder.paths)
-	if err := cmp.Or(db.checkHealth(), err); err != nil {
+	if err := cmp.Or(db.CheckHealth(), err); err != nil {
 		return err
 	}
 	return db.openAddressTable()
@@ -122,20 +123,20 @@ type stateBuilder struct {
 	writer     *sstable.Writer
 	tableBytes int
 	lastKey    []byte
-	// counters is that of the snapshot, whose key precedes loggedTables.
+	// counters is that of the snapshot, whose key precedes keyspace.LoggedTables.
 	counters counters
 	extents  claimlog.Extents
 }
 
 func (b *stateBuilder) addPair(key, value []byte) error {
-	if kind := slices.Index(loggedTables[:], table(key[0])); kind >= 0 {
+	if kind := slices.Index(keyspace.LoggedTables[:], keyspace.Table(key[0])); kind >= 0 {
 		return b.addLoggedPair(claimlog.Kind(kind), key, value)
 	}
-	if bytes.Compare(key, b.lastKey) <= 0 || table(key[0]) >= firstLocalTable {
+	if bytes.Compare(key, b.lastKey) <= 0 || keyspace.Table(key[0]) >= keyspace.FirstLocalTable {
 		return fmt.Errorf("key %x does not follow key %x, or is in no table", key, b.lastKey)
 	}
 	b.lastKey = append(b.lastKey[:0], key...)
-	if table(key[0]) == countersTable {
+	if keyspace.Table(key[0]) == keyspace.CountersTable {
 		if _, err := binary.Decode(value, binary.BigEndian, &b.counters); err != nil {
 			return fmt.Errorf("decode counters: %w", err)
 		}
@@ -167,10 +168,10 @@ func (b *stateBuilder) addPebblePair(key, value []byte) error {
 }
 
 func (b *stateBuilder) addLoggedPair(kind claimlog.Kind, key, value []byte) error {
-	if len(key) != 1+numberSize {
+	if len(key) != 1+keyspace.NumberSize {
 		return fmt.Errorf("key %x does not have one number", key)
 	}
-	number, last, isDense := readNumber(key[1:], 0), b.extents[kind].Last, kind == claimlog.Records || kind == claimlog.Packs
+	number, last, isDense := keyspace.ReadNumber(key[1:], 0), b.extents[kind].Last, kind == claimlog.Records || kind == claimlog.Packs
 	if number <= last || isDense && number != last+1 || Sequence(number) > b.counters.LastSequence {
 		return fmt.Errorf("key %x does not follow number %d, or exceeds the claim count %d", key, last, b.counters.LastSequence)
 	}
@@ -190,7 +191,7 @@ func (b *stateBuilder) finishLogs() error {
 			}
 		}
 	}
-	return cmp.Or(b.database.claims.Sync(), b.addPebblePair(extentsTable.makeKey(), encodeFixed(&b.extents)))
+	return cmp.Or(b.database.claims.Sync(), b.addPebblePair(keyspace.ExtentsTable.MakeKey(), keyspace.EncodeFixed(&b.extents)))
 }
 
 // finishTable syncs and closes the current table, if there is one.
@@ -199,5 +200,5 @@ func (b *stateBuilder) finishTable() error {
 	if b.writer, b.tableBytes = nil, 0; writer == nil {
 		return nil
 	}
-	return errors.Join(writer.Close(), b.database.checkHealth())
+	return errors.Join(writer.Close(), b.database.CheckHealth())
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
 )
 
@@ -20,7 +21,7 @@ func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
 		w.spans, err = walletrecord.AppendRecord(w.spans[:0], w.view.readWalletNode, getHead(row))
 	}
 	if err != nil {
-		return w.view.database.recordFailure(err)
+		return w.view.database.RecordFailure(err)
 	}
 	return w.visitSpans(visit)
 }
@@ -28,7 +29,7 @@ func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
 // VisitChildren visits the spans that group summarizes.
 func (w *WalletReader) VisitChildren(group *Span, visit SpanVisitor) (err error) {
 	if w.spans, err = walletrecord.AppendChildren(w.spans[:0], w.view.readWalletNode, group); err != nil {
-		return w.view.database.recordFailure(err)
+		return w.view.database.RecordFailure(err)
 	}
 	return w.visitSpans(visit)
 }
@@ -44,7 +45,7 @@ func (w *WalletReader) visitSpans(visit SpanVisitor) error {
 		}
 		if row.HasLoss && span.IsContiguous {
 			if nextLoss < span.FirstSequence {
-				if nextLoss, err = w.findLoss(span.FirstSequence, nextLoss != 0); err != nil {
+				if nextLoss, err = w.findLoss(span.FirstSequence); err != nil {
 					return err
 				}
 			}
@@ -55,15 +56,14 @@ func (w *WalletReader) visitSpans(visit SpanVisitor) error {
 	return err
 }
 
-// findLoss returns the wallet's first claim from first on that is no longer coverage, or the highest sequence. With
-// followsLoss, the previous read of the wallet's keys was a findLoss that returned an earlier claim.
-func (w *WalletReader) findLoss(first Sequence, followsLoss bool) (Sequence, error) {
-	w.target, w.isPositioned = lossSection.appendKey(w.target[:0], w.wallet, uint64(first)), followsLoss
-	key, _, err := w.advanceToTarget(lossSection, len(w.target), 0)
+// findLoss returns the wallet's first claim from first on that is no longer coverage, or the highest sequence.
+func (w *WalletReader) findLoss(first Sequence) (Sequence, error) {
+	w.keys.ResetTarget(keyspace.LossSection, w.wallet, uint64(first))
+	key, _, err := w.keys.AdvanceToTarget(keyspace.LossSection, len(w.keys.Target), 0)
 	if key == nil {
 		return math.MaxUint64, err
 	}
-	return Sequence(readNumber(key, 0)), nil
+	return Sequence(keyspace.ReadNumber(key, 0)), nil
 }
 
 // GetMaxSequence returns a sequence above which no claim on a wallet has reached stage.

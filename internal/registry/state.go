@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -46,7 +47,7 @@ type counters struct {
 	StartedThrough, QueuedThrough, SettledThrough Sequence
 	// The claims with a sequence in (VoidedThrough, VoidLimit] are yet to be checked for a revoked checkpoint.
 	VoidedThrough, VoidLimit Sequence
-	// No key of deadlineTable precedes QueueHead.
+	// No key of keyspace.DeadlineTable precedes QueueHead.
 	QueueHead queuePosition
 	// No window of an open claim starts before EpochStartMs.
 	EpochStartMs ClockReading
@@ -177,39 +178,39 @@ func settingsFromProto(message *registrypb.Settings) (*settings, error) {
 
 // loadState reads the in-memory state from db, which must belong to the registry of initial.
 func loadState(db *database, initial *genesis.Genesis) (state, error) {
-	source := &reader{database: db, tables: db.pebble}
+	source := &reader{database: db, tables: db.newReader(db.pebble)}
 	var loaded state
 	var stored registrypb.Settings
-	if err := source.requireMessage(settingsTable.makeKey(), &stored); err != nil {
+	if err := source.tables.RequireMessage(keyspace.SettingsTable.MakeKey(), &stored); err != nil {
 		return state{}, err
 	}
-	applied, appliedErr := source.getBytes(appliedTable.makeKey())
-	encodedCounters, countersErr := source.getBytes(countersTable.makeKey())
-	encodedExtents, extentsErr := source.getBytes(extentsTable.makeKey())
+	applied, appliedErr := source.tables.GetBytes(keyspace.AppliedTable.MakeKey())
+	encodedCounters, countersErr := source.tables.GetBytes(keyspace.CountersTable.MakeKey())
+	encodedExtents, extentsErr := source.tables.GetBytes(keyspace.ExtentsTable.MakeKey())
 	if err := errors.Join(appliedErr, countersErr, extentsErr); err != nil {
 		return state{}, err
 	}
-	if _, err := binary.Decode(encodedCounters, binary.BigEndian, &loaded.counters); err != nil || len(applied) < numberSize {
-		return state{}, db.recordCorruption("counters or applied index are truncated")
+	if _, err := binary.Decode(encodedCounters, binary.BigEndian, &loaded.counters); err != nil || len(applied) < keyspace.NumberSize {
+		return state{}, db.RecordCorruption("counters or applied index are truncated")
 	}
-	loaded.applied = statemachine.Applied{Index: CommitIndex(readNumber(applied, 0)), Metadata: append([]byte(nil), applied[numberSize:]...)}
+	loaded.applied = statemachine.Applied{Index: CommitIndex(keyspace.ReadNumber(applied, 0)), Metadata: append([]byte(nil), applied[keyspace.NumberSize:]...)}
 	loaded.maxFinalSequence = loaded.counters.LastSequence
 	_, err := binary.Decode(encodedExtents, binary.BigEndian, &loaded.extents)
 	if recordCount := loaded.extents[claimlog.Records].Last; err != nil || Sequence(recordCount) != loaded.counters.LastSequence {
-		return state{}, db.recordCorruption("state has %d claim records, expected %d", recordCount, loaded.counters.LastSequence)
+		return state{}, db.RecordCorruption("state has %d claim records, expected %d", recordCount, loaded.counters.LastSequence)
 	}
 	if loaded.settings, err = settingsFromProto(&stored); err != nil {
-		return state{}, db.recordCorruption("settings: %v", err)
+		return state{}, db.RecordCorruption("settings: %v", err)
 	}
 	if loaded.settings.registryID != initial.RegistryID {
 		return state{}, apierror.New(apierror.WrongRegistry,
 			"state belongs to registry %s, but genesis names registry %s", loaded.settings.registryID, initial.RegistryID)
 	}
 	loaded.settings.source.ChainID = initial.Source.ChainID
-	err = source.scanRange(seriesTable.makeKey(), seriesTable.makeUpperBound(), func(key, value []byte) (bool, error) {
+	err = source.tables.ScanRange(keyspace.SeriesTable.MakeKey(), keyspace.SeriesTable.MakeUpperBound(), func(key, value []byte) (bool, error) {
 		series := new(registrypb.Series)
 		loaded.series = append(loaded.series, series)
-		return true, source.decodeValue(key, value, series)
+		return true, source.tables.DecodeValue(key, value, series)
 	})
 	return loaded, err
 }

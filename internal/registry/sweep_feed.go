@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
@@ -65,8 +66,8 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex CommitIndex) ([]uint64, error) {
 	var sequences []uint64
 	var record registrypb.FeedRecord
-	err := v.scanRange(feedTable.makeKey(uint64(afterCommitIndex+1)), feedTable.makeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (bool, error) {
-		err := v.decodeValue(key, value, &record)
+	err := v.tables.ScanRange(keyspace.FeedTable.MakeKey(uint64(afterCommitIndex+1)), keyspace.FeedTable.MakeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (bool, error) {
+		err := v.tables.DecodeValue(key, value, &record)
 		if record.GetRefuted() {
 			sequences = append(sequences, record.GetSettledSequences()...)
 		}

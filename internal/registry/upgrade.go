@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
+	"github.com/wuyan-lending/bcr/internal/registry/matchindex"
 	"github.com/wuyan-lending/bcr/internal/registry/migration"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
@@ -22,7 +22,7 @@ func (s *Store) upgradeGeneration(earlier *database) error {
 	s.config.Logger.Info("copying the state into the current format", "directory", earlier.directory, "format", statedir.FormatVersion)
 	source := migration.Directory{FS: s.config.FS, Path: earlier.directory, Database: earlier.pebble}
 	err := s.createGeneration(func(db *database) error {
-		return cmp.Or(s.fillFromEarlierFormat(db, source.ScanPairs), earlier.checkHealth())
+		return cmp.Or(s.fillFromEarlierFormat(db, source.ScanPairs), earlier.CheckHealth())
 	})
 	earlier.obsolete.Store(err == nil)
 	earlier.releaseReference()
@@ -66,7 +66,7 @@ func deriveIndexes(db *database, current state) error {
 			return txn.deriveFromClaims(sequenceRange{first, min(first+derivedPerTransaction-1, txn.counters.LastSequence)})
 		})
 	}
-	for next := walletTable.makeKey(); next != nil && err == nil; {
+	for next := keyspace.WalletTable.MakeKey(); next != nil && err == nil; {
 		err = runTransaction(func(txn *transaction) (err error) {
 			next, err = txn.deriveTopics(next)
 			return err
@@ -89,31 +89,29 @@ func (t *transaction) deriveFromClaims(sequences sequenceRange) error {
 		if err != nil {
 			return err
 		}
-		if stored.isInSeries() {
-			t.countSeriesSeal(sequence)
-		}
+		t.cache.counts.CountSeal(&t.tables, sequence, stored.isInSeries())
 		if stored.settlement != nil {
-			t.countSettlements(sequenceRange{sequence, sequence}, stored.isInSeries(), stored.getStatus())
+			t.cache.counts.CountSettlements(&t.tables, sequence, sequence, stored.isInSeries(), stored.getStatus())
 		}
 		if stored.settlement.GetHasLateEvidence() {
-			t.countDisproof(stored)
+			t.cache.counts.CountDisproof(&t.tables, sequence, stored.isInSeries())
 		}
 	}
 	return nil
 }
 
-// deriveTopics reads some keys of walletTable from lower on. It returns the next one, or nil after the last.
+// deriveTopics reads some keys of keyspace.WalletTable from lower on. It returns the next one, or nil after the last.
 func (t *transaction) deriveTopics(lower []byte) (next []byte, _ error) {
 	count := 0
-	err := t.scanRange(lower, walletTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+	err := t.tables.ScanRange(lower, keyspace.WalletTable.MakeUpperBound(), func(key, _ []byte) (bool, error) {
 		if count++; count > derivedPerTransaction {
 			next = append(next, key...)
 			return false, nil
 		}
-		if len(key) != matchKeySize {
-			return true, nil
+		if wallet, topic0, isMatch := matchindex.DecodeKey(key); isMatch {
+			return true, t.addTopic(wallet, topic0)
 		}
-		return true, t.addTopic(common.Address(key[1:]), key[walletHeaderSize:][:common.HashLength])
+		return true, nil
 	})
 	return next, err
 }

@@ -27,7 +27,7 @@ type View struct {
 func newView(db *database, committed state, written *commit) *View {
 	db.references.Add(1)
 	view := &View{
-		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: written},
+		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: db.newReader(written)},
 		commit:     written,
 		superseded: make(chan struct{}),
 	}

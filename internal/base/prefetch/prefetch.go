@@ -8,7 +8,7 @@ import "sync/atomic"
 type Queue struct {
 	narrow []*atomic.Uint32
 	wide   []*atomic.Uint64
-	bytes []*byte
+	bytes  []*byte
 	// sum keeps the compiler from removing the loads of bytes.
 	sum byte
 }

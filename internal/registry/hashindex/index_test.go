@@ -73,24 +73,24 @@ func TestQueriesMatchAScanThroughMergesAndPowerLosses(t *testing.T) {
 
 func TestCrashDiscardsNoRunOfTheDurableLog(t *testing.T) {
 	fs := vfs.NewMem()
-	index, _ := openIndex(t, fs, 300, 500)
-	waitForFiles(t, fs, "index-101-300-600.run", "index-301-400-300.run", "index-401-500-300.run")
+	index, _ := openIndex(t, fs, 200, 400)
+	waitForFiles(t, fs, "index-1-200-600.run", "index-201-300-300.run", "index-301-400-300.run")
 	require.NoError(t, index.Close())
 
-	index, indexedSequence := openIndex(t, fs, 350, 0)
-	require.EqualValues(t, 300, indexedSequence)
-	waitForFiles(t, fs, "index-101-300-600.run")
+	index, indexedSequence := openIndex(t, fs, 250, 0)
+	require.EqualValues(t, 200, indexedSequence)
+	waitForFiles(t, fs, "index-1-200-600.run")
 	require.NoError(t, index.Close())
 }
 
 func TestEveryFlippedByteIsReportedAsCorruption(t *testing.T) {
 	fs := vfs.NewMem()
-	index, _ := openIndex(t, fs, 200, 200)
-	waitForFiles(t, fs, "index-101-200-300.run")
+	index, _ := openIndex(t, fs, 100, 100)
+	waitForFiles(t, fs, "index-1-100-300.run")
 	require.NoError(t, index.Close())
-	index, _ = openIndex(t, fs, 200, 200)
+	index, _ = openIndex(t, fs, 100, 100)
 	defer index.Close()
-	file, err := fs.OpenReadWrite("/index-101-200-300.run", vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite("/index-1-100-300.run", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	content := make([]byte, index.GetSizeBytes())
 	_, err = file.ReadAt(content, 0)

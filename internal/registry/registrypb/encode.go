@@ -1,3 +1,4 @@
+// Package registrypb has the messages of the log's commands and of the stored state.
 package registrypb
 
 import (

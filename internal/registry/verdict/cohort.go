@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 )
 
 // cohortKey is all that a Monitor retains of a wallet's coverage. It knows nothing of heads, targets or reasons.
@@ -88,7 +89,7 @@ func (s *sharedState) compareWith(previous *sharedState) sharedProgress {
 }
 
 // mayHaveChanged reports whether p may include a change of kind to the wallet with slots. view has the later state of p.
-func (p *sharedProgress) mayHaveChanged(view *registry.View, slots registry.WalletSlots, kind registry.ChangeKind) bool {
+func (p *sharedProgress) mayHaveChanged(view *registry.View, slots walletversions.Slots, kind walletversions.ChangeKind) bool {
 	return p.hasLoss || p.currentIndex != p.previousIndex && view.MayHaveChanged(slots, kind, p.previousIndex)
 }
 

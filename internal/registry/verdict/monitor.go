@@ -13,6 +13,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -47,7 +48,7 @@ const (
 
 type monitoredWallet struct {
 	address  common.Address
-	slots    registry.WalletSlots
+	slots    walletversions.Slots
 	isQueued [queueCount]bool
 	hasEvent bool
 	// isEvaluated reports that this Monitor has recorded a verdict of the wallet.
@@ -104,7 +105,7 @@ func (e *Evaluator) NewMonitor(wallets []common.Address, cursors []uint64) (*Mon
 	}
 	m := &Monitor{evaluator: e, wallets: make([]monitoredWallet, len(wallets)), startTime: time.Now(), replayStarts: make(map[common.Address]ledger.Position)}
 	for i, wallet := range wallets {
-		if m.wallets[i].address, m.wallets[i].slots = wallet, registry.HashWallet(wallet); len(cursors) > 0 {
+		if m.wallets[i].address, m.wallets[i].slots = wallet, walletversions.HashWallet(wallet); len(cursors) > 0 {
 			m.wallets[i].cursor, m.wallets[i].needsReplay = cursors[i], cursors[i] != 0
 		}
 	}
@@ -204,7 +205,7 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	for index := range m.wallets {
 		wallet := &m.wallets[index]
 		wallet.advanceCohort(run.view, &progress)
-		if progress.mayHaveChanged(run.view, wallet.slots, registry.EventChange) {
+		if progress.mayHaveChanged(run.view, wallet.slots, walletversions.EventChange) {
 			m.enqueueWallet(index, eventQueue)
 		} else if !wallet.isQueued[eventQueue] {
 			m.resolveWallet(run, index)
@@ -217,14 +218,14 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 
 // advanceCohort moves w to the successor of its cohort, or to none if it may have lost coverage.
 func (w *monitoredWallet) advanceCohort(view *registry.View, progress *sharedProgress) {
-	if w.cohort == nil || progress.mayHaveChanged(view, w.slots, registry.CoverageLoss) || w.claimsEndHeight > progress.lostHeight {
+	if w.cohort == nil || progress.mayHaveChanged(view, w.slots, walletversions.CoverageLoss) || w.claimsEndHeight > progress.lostHeight {
 		w.cohort = nil
 		return
 	}
 	if w.deadlines != nil && w.deadlines.mayChangeWith(progress) {
 		w.deadlines = nil
 	}
-	w.isLowerBound = w.isLowerBound || w.cohort.isSuccessorLowerBound || progress.mayHaveChanged(view, w.slots, registry.CoverageGain)
+	w.isLowerBound = w.isLowerBound || w.cohort.isSuccessorLowerBound || progress.mayHaveChanged(view, w.slots, walletversions.CoverageGain)
 	if w.cohort = w.cohort.successor; w.cohort != nil {
 		w.cohort.hasMembers = true
 	}

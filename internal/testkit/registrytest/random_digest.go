@@ -64,7 +64,7 @@ func (l *RandomLog) DigestView(view *registry.View) common.Hash {
 		require.NoError(l.t, cmp.Or(claimErr, positionsErr))
 		sealed.Signature = ""
 		writeMessage(digest, sealed)
-		fmt.Fprintln(digest, positions)
+		fmt.Fprintf(digest, "%v\n", positions)
 	}
 	for status := range bcrv1.ClaimStatus_CLAIM_STATUS_VOID + 1 {
 		l.writeClaimList(digest, view, registry.ClaimQuery{Status: status})

@@ -18,7 +18,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// This file edits a snapshot, and so repeats the formats of keys.go, state.go and snapshot.go in package registry.
+// This file edits a snapshot, and so repeats the formats of packages keyspace, snapshotstream and registry.
 const (
 	snapshotHeaderSize = 12
 	frameHeaderSize    = 8

@@ -1,4 +1,4 @@
-package registry
+package keyspace
 
 import (
 	"testing"
@@ -9,8 +9,8 @@ import (
 	"pgregory.net/rapid"
 )
 
-func readTable(t *rapid.T, source tableReader, target table) map[string]string {
-	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: target.makeKey(), UpperBound: target.makeUpperBound()})
+func readTable(t *rapid.T, source Source, target Table) map[string]string {
+	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: target.MakeKey(), UpperBound: target.MakeUpperBound()})
 	require.NoError(t, err)
 	content := map[string]string{}
 	for iterator.First(); iterator.Valid(); iterator.Next() {
@@ -25,27 +25,27 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 		require.NoError(t, err)
 		defer db.Close()
-		buffer := &writeBuffer{database: db}
-		defer buffer.clearWrites()
-		expected := map[table]map[string]string{deadlineTable: {}, eventTable: {}}
-		tables, numbers := rapid.SampledFrom([]table{deadlineTable, eventTable}), rapid.Uint64Max(2)
+		buffer := &WriteBuffer{Database: db}
+		defer buffer.ClearWrites()
+		expected := map[Table]map[string]string{DeadlineTable: {}, EventTable: {}}
+		tables, numbers := rapid.SampledFrom([]Table{DeadlineTable, EventTable}), rapid.Uint64Max(2)
 		drawKey := func(t *rapid.T) []byte {
-			return tables.Draw(t, "table").makeKey(numbers.Draw(t, "first"), numbers.Draw(t, "second"))
+			return tables.Draw(t, "table").MakeKey(numbers.Draw(t, "first"), numbers.Draw(t, "second"))
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
 				key, value := drawKey(t), rapid.String().Draw(t, "value")
-				buffer.addWrite(pebble.InternalKeyKindSet, key, []byte(value))
-				expected[table(key[0])][string(key)] = value
+				buffer.AddWrite(pebble.InternalKeyKindSet, key, []byte(value))
+				expected[Table(key[0])][string(key)] = value
 			},
 			"delete": func(t *rapid.T) {
 				key := drawKey(t)
-				buffer.addWrite(pebble.InternalKeyKindDelete, key, nil)
-				delete(expected[table(key[0])], string(key))
+				buffer.AddWrite(pebble.InternalKeyKindDelete, key, nil)
+				delete(expected[Table(key[0])], string(key))
 			},
 			"clear": func(t *rapid.T) {
 				target := tables.Draw(t, "table")
-				buffer.addWrite(pebble.InternalKeyKindRangeDelete, target.makeKey(), target.makeUpperBound())
+				buffer.AddWrite(pebble.InternalKeyKindRangeDelete, target.MakeKey(), target.MakeUpperBound())
 				clear(expected[target])
 			},
 			"read": func(t *rapid.T) {
@@ -53,8 +53,8 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 				require.Equal(t, expected[target], readTable(t, buffer, target))
 			},
 			"commit": func(t *rapid.T) {
-				require.NoError(t, buffer.commitWrites())
-				buffer.clearWrites()
+				require.NoError(t, buffer.CommitWrites())
+				buffer.ClearWrites()
 				for target, content := range expected {
 					require.Equal(t, content, readTable(t, db, target))
 				}

@@ -1,4 +1,4 @@
-package registry
+package keyspace
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 // maxRetainedBufferBytes keeps one large transaction, such as genesis, from holding its memory for ever.
 const maxRetainedBufferBytes = 8 << 20
 
-// write is one operation of a writeBuffer. Its key is content[keyStart:valueStart], and its value follows.
+// write is one operation of a WriteBuffer. Its key is content[keyStart:valueStart], and its value follows.
 type write struct {
 	// sortKey is the 8 bytes of the key after the table, which decide most comparisons.
 	sortKey                   uint64
@@ -21,31 +21,30 @@ type write struct {
 	kind                      pebble.InternalKeyKind
 }
 
-// tableWrites is the part of a writeBuffer for one table.
+// tableWrites is the part of a WriteBuffer for one table.
 type tableWrites struct {
-	// writes is in program order until commitWrites sorts it. No write precedes a range deletion that covers its key.
+	// writes is in program order until CommitWrites sorts it. No write precedes a range deletion that covers its key.
 	writes []write
-	// indexedCount is the length of the prefix of writes that is in writeBuffer.indexed.
+	// indexedCount is the length of the prefix of writes that is in WriteBuffer.indexed.
 	indexedCount int
 }
 
-// writeBuffer holds the uncommitted writes of a transaction, and reads through them. It differs from an indexed
+// WriteBuffer holds the uncommitted writes of a transaction, and reads through them. It differs from an indexed
 // Pebble batch in two ways: it indexes the writes to a table only if that table is read, and it commits in key
-// order, because the memtable is a skip list that starts each search from the previous key. The store's writer owns it
-// until a commit does.
-type writeBuffer struct {
-	database *pebble.DB
-	// previous is the commit of the preceding transaction, or nil.
-	previous *commit
-	nodes    []pendingNode
-	content  []byte
-	tables   [addressChangeTable + 1]tableWrites
+// order, because the memtable is a skip list that starts each search from the previous key. One goroutine at a time owns it.
+type WriteBuffer struct {
+	Database *pebble.DB
+	// WaitForTable, unless nil, returns once Database has every earlier write to a table.
+	WaitForTable func(Table)
+
+	content []byte
+	tables  [TableCount]tableWrites
 	// indexed is nil until a read needs it.
 	indexed *pebble.Batch
 }
 
-// addWrite copies key and value. A range deletion must lie within one table.
-func (b *writeBuffer) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
+// AddWrite copies key and value. A range deletion must lie within one table.
+func (b *WriteBuffer) AddWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	target := &b.tables[key[0]]
 	if kind == pebble.InternalKeyKindRangeDelete {
 		target.indexedCount = 0
@@ -53,25 +52,33 @@ func (b *writeBuffer) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 			return earlier.kind != kind && bytes.Compare(key, b.getKey(earlier)) <= 0 && bytes.Compare(b.getKey(earlier), value) < 0
 		})
 	}
-	var sortKey [numberSize]byte
+	var sortKey [NumberSize]byte
 	copy(sortKey[:], key[1:])
 	keyStart := len(b.content)
 	b.content = append(append(b.content, key...), value...)
 	target.writes = append(target.writes, write{binary.BigEndian.Uint64(sortKey[:]), keyStart, keyStart + len(key), len(b.content), kind})
 }
 
-// Get implements tableReader.
-func (b *writeBuffer) Get(key []byte) ([]byte, io.Closer, error) {
-	source, err := b.prepareRead(table(key[0]))
+// CountWrites returns the number of the writes to each table.
+func (b *WriteBuffer) CountWrites() (counts [TableCount]int) {
+	for i := range b.tables {
+		counts[i] = len(b.tables[i].writes)
+	}
+	return counts
+}
+
+// Get implements Source.
+func (b *WriteBuffer) Get(key []byte) ([]byte, io.Closer, error) {
+	source, err := b.prepareRead(Table(key[0]))
 	if err != nil {
 		return nil, nil, err
 	}
 	return source.Get(key)
 }
 
-// NewIter implements tableReader. The caller must read only the table of options.LowerBound.
-func (b *writeBuffer) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	source, err := b.prepareRead(table(options.LowerBound[0]))
+// NewIter implements Source. The caller must read only the table of options.LowerBound.
+func (b *WriteBuffer) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	source, err := b.prepareRead(Table(options.LowerBound[0]))
 	if err != nil {
 		return nil, err
 	}
@@ -79,29 +86,27 @@ func (b *writeBuffer) NewIter(options *pebble.IterOptions) (*pebble.Iterator, er
 }
 
 // prepareRead returns a reader that sees every write to target.
-func (b *writeBuffer) prepareRead(target table) (tableReader, error) {
-	if b.previous != nil && b.previous.writtenTables[target] {
-		<-b.previous.done
+func (b *WriteBuffer) prepareRead(target Table) (Source, error) {
+	if b.WaitForTable != nil {
+		b.WaitForTable(target)
 	}
 	pending := &b.tables[target]
 	if len(pending.writes) == 0 {
-		return b.database, nil
+		return b.Database, nil
 	}
 	if b.indexed == nil {
-		b.indexed = b.database.NewIndexedBatch()
+		b.indexed = b.Database.NewIndexedBatch()
 	}
 	err := b.copyWrites(b.indexed, pending.writes[pending.indexedCount:])
 	pending.indexedCount = len(pending.writes)
 	return b.indexed, err
 }
 
-func (b *writeBuffer) copyWrites(batch *pebble.Batch, writes []write) (err error) {
+func (b *WriteBuffer) copyWrites(batch *pebble.Batch, writes []write) (err error) {
 	for _, next := range writes {
 		switch key, value := b.getKey(next), b.content[next.valueStart:next.end]; next.kind {
 		case pebble.InternalKeyKindSet:
 			err = batch.Set(key, value, nil)
-		case pebble.InternalKeyKindSingleDelete:
-			err = batch.SingleDelete(key, nil)
 		case pebble.InternalKeyKindRangeDelete:
 			err = batch.DeleteRange(key, value, nil)
 		default:
@@ -114,21 +119,21 @@ func (b *writeBuffer) copyWrites(batch *pebble.Batch, writes []write) (err error
 	return nil
 }
 
-func (b *writeBuffer) getKey(buffered write) []byte {
+func (b *WriteBuffer) getKey(buffered write) []byte {
 	return b.content[buffered.keyStart:buffered.valueStart]
 }
 
 // compareWrites orders by key, and writes to one key in program order.
-func (b *writeBuffer) compareWrites(left, right write) int {
+func (b *WriteBuffer) compareWrites(left, right write) int {
 	if left.sortKey != right.sortKey {
 		return cmp.Compare(left.sortKey, right.sortKey)
 	}
 	return cmp.Or(bytes.Compare(b.getKey(left), b.getKey(right)), left.keyStart-right.keyStart)
 }
 
-// commitWrites applies the writes atomically, without waiting for the disk. Only clearWrites may follow it.
-func (b *writeBuffer) commitWrites() error {
-	batch := b.database.NewBatchWithSize(len(b.content) * 9 / 8) // The margin is for the record headers.
+// CommitWrites applies the writes atomically, without waiting for the disk. Only ClearWrites may follow it.
+func (b *WriteBuffer) CommitWrites() error {
+	batch := b.Database.NewBatchWithSize(len(b.content) * 9 / 8) // The margin is for the record headers.
 	defer batch.Close()
 	for i := range b.tables {
 		slices.SortFunc(b.tables[i].writes, b.compareWrites)
@@ -139,15 +144,15 @@ func (b *writeBuffer) commitWrites() error {
 	return batch.Commit(pebble.NoSync)
 }
 
-// clearWrites empties b for another transaction.
-func (b *writeBuffer) clearWrites() {
+// ClearWrites empties b for another transaction.
+func (b *WriteBuffer) ClearWrites() {
 	if b.indexed != nil {
 		_ = b.indexed.Close() // Only a second Close fails.
 	}
 	if cap(b.content) > maxRetainedBufferBytes {
-		*b = writeBuffer{database: b.database}
+		*b = WriteBuffer{Database: b.Database}
 	}
-	b.content, b.nodes, b.indexed = b.content[:0], b.nodes[:0], nil
+	b.content, b.indexed = b.content[:0], nil
 	for i := range b.tables {
 		b.tables[i].writes, b.tables[i].indexedCount = b.tables[i].writes[:0], 0
 	}
