@@ -99,8 +99,8 @@ func TestEveryFlippedByteIsReportedAsCorruption(t *testing.T) {
 		_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
 		require.NoError(t, err)
 		require.ErrorIs(t, index.VerifyFiles(t.Context()), failstop.ErrCorrupt)
-		if sequences, err := index.ListSequences(hashindex.Query{Key: listKeys(150)[0], LastSequence: 200, MaxCount: 9}); err == nil {
-			require.Equal(t, []uint64{150}, sequences)
+		if sequences, err := index.ListSequences(hashindex.Query{Key: listKeys(50)[0], LastSequence: 200, MaxCount: 9}); err == nil {
+			require.Equal(t, []uint64{50}, sequences)
 		}
 		_, err = file.WriteAt(content, 0)
 		require.NoError(t, err)
