@@ -16,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/provenset"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/internal/testkit/singleseal"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -40,8 +41,7 @@ func BenchmarkRebuild(b *testing.B) {
 				statement := state.NewClaim(uint64(index), uint64(index))
 				statement.Subject = new(registrytest.DeriveWallet(index))
 				seal := state.BuildSeal(statement)
-				seal.InlineBody = seal.Members.Body
-				state.MustApply(registry.EncodeSeal(seal))
+				state.MustApply(singleseal.Encode(seal, seal.Members.Body, registry.PackReference{}))
 			}
 			b.Run(fmt.Sprintf("members=%d/claims=%d", size.memberCount, claimCount), func(b *testing.B) {
 				startTime := readCPUMicroseconds(b)
