@@ -22,7 +22,7 @@ const (
 // A replica that lags throughout a slackInterval works at its capacity, which the leader thus learns. If that is at least
 // minHealthyRateShare of the recent peak, the leader appends normal commands more slowly until the replica has caught up. The
 // commands that queue meanwhile then raise the peak toward the majority's capacity, which disqualifies a replica that is really slow.
-// The limit is a rate, so a replica that stalls stops no write. See journal/flow-control.md.
+// The limit is a rate, so a replica that stalls stops no write. See journal/rate-of-the-log.md.
 type slack struct {
 	// The current interval began at startedAt, with the commit index startIndex.
 	startedAt  time.Duration
@@ -52,12 +52,13 @@ func (l *leadership) adjustSlack(now time.Duration) {
 	// A replica stays ready up to four times this lag, and becomes ready again at this one.
 	minLagCount := l.core.getMaxLagBytes() / 4 / l.core.getMeanEntryBytes()
 	l.getFollower(l.core.config.ID).appliedIndex = l.core.state.applied.Index
+	isLoaded := s.peakRate > float64(minLagCount) // No healthy replica lags behind a slower log.
 	s.maxRate = 0
 	for _, id := range l.core.state.membership.GetVoters() {
 		voter := l.getFollower(id)
 		isBusy := voter.startAppliedIndex != 0 && voter.startAppliedIndex+minLagCount < s.startIndex && voter.appliedIndex+minLagCount < log.CommitIndex
 		rate := (float64(voter.appliedIndex) - float64(voter.startAppliedIndex)) / seconds
-		if isBusy && rate > minHealthyRateShare*s.peakRate {
+		if isLoaded && isBusy && rate > minHealthyRateShare*s.peakRate {
 			s.limitRate(rate, float64(log.CommitIndex-voter.appliedIndex)/rate)
 		}
 		voter.startAppliedIndex = voter.appliedIndex
