@@ -113,8 +113,8 @@ func TestBatchesRespectTheLimitsOfAPackAndACommand(t *testing.T) {
 	for bodyBytes, count := range map[int]int{1: 3 * registry.MaxBatchSealCount, packcodec.TargetBytes / 3: 12} {
 		fake := new(fakeRegistry)
 		runWithPacker(t, fake, func(t *testing.T, packer *Packer) {
+			fake.prefersLargePacks = true
 			commitAll(t.Context(), packer, createCandidate(1<<15, 1)) // The next batch waits for its interval.
-			packer.batcher.lastSendTime = time.Now()
 			candidates := make([]*Candidate, count)
 			for i := range candidates {
 				candidates[i] = createCandidate(i, bodyBytes)

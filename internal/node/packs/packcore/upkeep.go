@@ -76,8 +76,11 @@ func (u *upkeep) collectSegment() {
 
 func (u *upkeep) scrubPacks() {
 	after := u.scrubbedNumber
-	if after >= u.core.copier.scannedNumber {
-		u.scrubbedNumber = 0
+	// A state that has reverted is behind the cursor.
+	if progress, err := u.core.config.State.GetProgress(); err != nil || after >= min(u.core.copier.scannedNumber, progress.PackCount) {
+		if after >= u.core.copier.scannedNumber {
+			u.scrubbedNumber = 0
+		}
 		u.finishTask(&u.scrub, "scrub", scrubInterval, nil)
 		return
 	}
