@@ -3,6 +3,7 @@ package packstore
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math/big"
 	"math/rand/v2"
@@ -494,6 +495,41 @@ func TestUnsealedPackIsKeptThroughItsKeepUntilIndex(t *testing.T) {
 	store.collectFrom(5, 81)
 	store.requireNotHeld(5, 19)
 	require.Equal(t, []segmentNumber{3}, store.listSegments())
+}
+
+func TestRetriedWriteSurvivesAConcurrentCollection(t *testing.T) {
+	for range 20 {
+		store := openStore(t)
+		store.putRange(0, recordsPerSegment, 1)
+		var retries errgroup.Group
+		for number := range recordsPerSegment {
+			retries.Go(func() error { return store.Put(PriorityClaim, makeRecord(number, 100)) })
+		}
+		store.collectFrom(0, 2)
+		require.NoError(t, retries.Wait())
+		store.requireHeld(0, recordsPerSegment)
+	}
+}
+
+func TestUnreadableIndexIsRebuilt(t *testing.T) {
+	store := openStore(t)
+	store.putRange(0, 15, 1)
+	store.markSealed(15)
+	require.NoError(t, store.FlushIndex())
+	manifests, err := store.disk.List(testDirectory + "/" + indexDirectory)
+	require.NoError(t, err)
+	manifest := slices.Max(slices.DeleteFunc(manifests, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
+	store.setFault(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemoveAll && strings.HasSuffix(operation.Path, indexDirectory) {
+			store.clearFault() // The bad sector goes with its file.
+		} else if operation.Kind == errorfs.OpFileRead && strings.HasSuffix(operation.Path, manifest) {
+			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	})
+	store.reopenFiles(store.disk)
+	require.Zero(t, store.getHeldNumber())
+	store.requireHeld(0, 15)
 }
 
 func TestOnlyIntactSegmentsWithMuchGarbageAreRewritten(t *testing.T) {
