@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -161,4 +162,17 @@ func TestFeedNumbersTheSealsOfABatchAndResumesWithinIt(t *testing.T) {
 			require.Empty(t, page.GetDecisions())
 		}
 	}
+}
+
+// The leader sends each byte of the log to four followers.
+func TestEmptyClaimAddsFewBytesToABatch(t *testing.T) {
+	state := newRegistry(t)
+	statement := state.NewClaim(0, 9)
+	statement.ThroughHeight, statement.Bond, statement.WindowMs = 40_000_000, 1_000_000, 3_600_000
+	seal := &registry.Seal{
+		Claim: statement, Checkpoint: ledger.Checkpoint{AttestorEpoch: 1, Height: 40_000_000}, ThroughTimestamp: 1_800_000_000, FilterKnown: true,
+		Gateway: registry.Gateway{ID: 1, RegistryEpoch: 1}, AbsentAtIndex: 10_000_000, FirstUnseenSequence: 6_000_000,
+	}
+	sizeOfOne := len(registry.EncodeSealBatch(nil, []*registry.Seal{seal}))
+	require.LessOrEqual(t, len(registry.EncodeSealBatch(nil, []*registry.Seal{seal, seal}))-sizeOfOne, 212)
 }
