@@ -3,7 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/cmd/internal/ballast"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/node"
 )
@@ -19,7 +18,7 @@ func newNodeCommand() *cobra.Command {
 			"On SIGTERM it hands over leadership and finishes the requests in progress.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return ballast.RunWithBallast(func() error { return node.Run(command.Context(), config) })
+			return node.Run(command.Context(), config)
 		},
 	}
 	cliflag.BindNode(command.Flags(), &config)

@@ -65,8 +65,6 @@ type loadCase struct {
 // BenchmarkApply measures a state on disk that has -retained claims. Run it with -benchtime 1x. The times are µs a claim, and
 // include ticks and refutations: serial is the CPU time of the thread that calls Apply, and background that of all others.
 func BenchmarkApply(b *testing.B) {
-	ballast := make([]byte, 512<<20) // A replica has the same.
-	defer runtime.KeepAlive(ballast)
 	load := newBookLoad(b)
 	load.applyClaims(loadCase{batchSize: 500, isUniform: true, hasTinyMembers: true}, *retainedCount/2)
 	load.applyClaims(loadCase{batchSize: 500, hasTinyMembers: true}, *retainedCount/2)
