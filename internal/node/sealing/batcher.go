@@ -9,21 +9,26 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// BatchInterval is the usual time between the batches of a Batcher.
-const BatchInterval = 4 * time.Millisecond
+const (
+	batchInterval = 4 * time.Millisecond
+	// busyInterval follows a batch of at least busyCount candidates. Each batch costs every replica calls and fsyncs: see journal/packs.md.
+	busyInterval, busyCount = 12 * time.Millisecond, 8
+)
 
 // Batcher groups the candidates of all requests. It sends one batch in each interval, so a lone candidate does not wait, and a further
 // one whenever it has what one pack and one command can hold. It is safe for concurrent use.
 type Batcher[Item any] struct {
 	// Send runs on a goroutine of its own.
-	Send        func([]Item)
-	GetInterval func() time.Duration
+	Send func([]Item)
+	// GetMinInterval, unless it is nil, can lengthen the next interval.
+	GetMinInterval func() time.Duration
 
 	mutex        sync.Mutex
 	open         []Item
 	openBytes    int
 	isScheduled  bool
 	lastSendTime time.Time
+	lastCount    int
 }
 
 // Add queues the item of candidate.
@@ -38,7 +43,7 @@ func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
 		b.sendOpenBatch()
 	} else if !b.isScheduled {
 		b.isScheduled = true
-		time.AfterFunc(b.GetInterval()-time.Since(b.lastSendTime), func() {
+		time.AfterFunc(b.getInterval()-time.Since(b.lastSendTime), func() {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			b.isScheduled = false
@@ -47,10 +52,22 @@ func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
 	}
 }
 
+// getInterval requires b.mutex.
+func (b *Batcher[Item]) getInterval() time.Duration {
+	interval := batchInterval
+	if b.lastCount >= busyCount {
+		interval = busyInterval
+	}
+	if b.GetMinInterval != nil {
+		return max(interval, b.GetMinInterval())
+	}
+	return interval
+}
+
 // sendOpenBatch requires b.mutex.
 func (b *Batcher[Item]) sendOpenBatch() {
 	if len(b.open) > 0 {
 		go b.Send(b.open)
-		b.open, b.openBytes, b.lastSendTime = nil, 0, time.Now()
+		b.open, b.openBytes, b.lastSendTime, b.lastCount = nil, 0, time.Now(), len(b.open)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	maxSealAttempts = 3
 	// staleRetryDelay lets the replica that gives the next placement learn of that change.
 	staleRetryDelay = 20 * time.Millisecond
-	// largePackInterval replaces BatchInterval while the writer prefers large packs.
+	// largePackInterval is the time between batches while the writer prefers large packs.
 	largePackInterval = 32 * time.Millisecond
 	// batchTimeout bounds all steps of a batch. No caller can end it: one that left after the write would have stored bytes for which
 	// neither a bond is locked nor a refusal is charged.
@@ -61,11 +61,11 @@ type packing struct {
 func NewPacker(writer PackWriter, commit, commitUnpacked CommitFunc) *Packer {
 	p := &Packer{writer: writer, commit: commit, commitUnpacked: commitUnpacked}
 	p.batcher.Send = func(batch []*packing) { p.sealBatch(batch, packstore.PriorityClaim) }
-	p.batcher.GetInterval = func() time.Duration {
+	p.batcher.GetMinInterval = func() time.Duration {
 		if writer.PrefersLargePacks() {
 			return largePackInterval
 		}
-		return BatchInterval
+		return 0
 	}
 	return p
 }
