@@ -14,9 +14,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/testkit/archivetest"
 )
 
 func TestMain(m *testing.M) {
+	archivetest.IsolateCredentials()
 	if len(os.Args) < 2 || os.Args[1] != "node" {
 		m.Run()
 		return
@@ -25,7 +27,6 @@ func TestMain(m *testing.M) {
 	pflag.StringVar(&config.DataDirectory, "data-dir", "", "")
 	pflag.StringSliceVar(&config.SourceURLs, "source", nil, "")
 	pflag.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", 0, "")
-	pflag.IntVar(&config.InlineBodyBytes, "inline-body-bytes", 0, "")
 	pflag.DurationVar(&config.ElectionTimeout, "election-timeout", 0, "")
 	usesMemoryDisk := pflag.Bool("memory-disk", false, "")
 	pflag.Parse()

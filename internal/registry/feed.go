@@ -1,11 +1,13 @@
 package registry
 
 import (
+	"cmp"
 	"math"
 	"sort"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -27,7 +29,7 @@ func countDecisions(record *registrypb.FeedRecord) int {
 func (t *transaction) appendFeed(record *registrypb.FeedRecord) {
 	if count := countDecisions(record); count > 0 {
 		record.ClockMs = uint64(t.counters.ClockMs)
-		t.putMessage(feedTable.makeKey(uint64(t.counters.CommitIndex), uint64(count-1)), record)
+		t.putMessage(keyspace.FeedTable.MakeKey(uint64(t.counters.CommitIndex), uint64(count-1)), record)
 	}
 }
 
@@ -43,11 +45,11 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex CommitIndex)
 	}
 	page := &feedPage{
 		claimLoader: v.newClaimLoader(),
-		feed:        tableCursor{reader: &v.reader, table: feedTable},
+		feed:        v.tables.NewCursor(keyspace.FeedTable),
 		next:        &bcrv1.Cursor{RegistryEpoch: v.Epoch(), CommitIndex: from.GetCommitIndex(), Ordinal: from.GetOrdinal()},
 	}
 	defer page.closeCursors()
-	defer page.feed.closeIterator()
+	defer page.feed.Close()
 	completeIndex, err := page.appendDecisions(throughCommitIndex)
 	if err != nil {
 		return nil, nil, err
@@ -55,11 +57,11 @@ func (v *View) ReadDecisions(from *bcrv1.Cursor, throughCommitIndex CommitIndex)
 	return &bcrv1.StreamDecisionsResponse{CommitIndex: uint64(completeIndex), Decisions: page.decisions}, page.next, nil
 }
 
-// feedPage merges the two sources of decisions by commit index: claimTable for seals, and feedTable for the rest.
-// An entry is one command, so no commit index is in both.
+// feedPage merges the two sources of decisions by commit index: keyspace.ClaimTable for seals, and keyspace.FeedTable for the rest.
+// An entry is one command, so no commit index is in both. The ordinal of a seal is its position among those of its entry.
 type feedPage struct {
 	*claimLoader
-	feed        tableCursor
+	feed        keyspace.Cursor
 	next        *bcrv1.Cursor
 	decisions   []*bcrv1.Decision
 	filterBytes int
@@ -70,21 +72,28 @@ func (p *feedPage) appendDecisions(throughIndex CommitIndex) (CommitIndex, error
 	if CommitIndex(p.next.GetCommitIndex()) > throughIndex {
 		return throughIndex, nil
 	}
-	sequence, err := p.findFirstSeal(CommitIndex(p.next.GetCommitIndex() + min(uint64(p.next.GetOrdinal()), 1)))
+	sequence, err := p.findSealAtCursor()
 	if err != nil {
 		return 0, err
 	}
-	for len(p.decisions) < minDecisionsPerPage && p.filterBytes < maxPageFilterBytes {
+	for {
 		seal := &registrypb.Claim{SealIndex: math.MaxUint64}
 		if sequence <= p.counters.LastSequence {
 			if seal, err = p.loadRecord(sequence); err != nil {
 				return 0, err
 			}
 		}
-		key, value, err := p.feed.seekKey(feedTable.makeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
+		if len(p.decisions) >= minDecisionsPerPage || p.filterBytes >= maxPageFilterBytes {
+			if seal.GetSealIndex() == p.next.GetCommitIndex() {
+				return getSealIndex(seal) - 1, nil
+			}
+			// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
+			return CommitIndex(p.next.GetCommitIndex()), nil
+		}
+		key, value, err := p.feed.SeekKey(keyspace.FeedTable.MakeKey(p.next.GetCommitIndex(), uint64(p.next.GetOrdinal())))
 		switch {
 		case err != nil:
-		case key != nil && CommitIndex(readNumber(key[1:], 0)) <= min(getSealIndex(seal), throughIndex):
+		case key != nil && CommitIndex(keyspace.ReadNumber(key[1:], 0)) <= min(getSealIndex(seal), throughIndex):
 			err = p.appendRecord(key, value)
 		case getSealIndex(seal) <= throughIndex:
 			err = p.appendSeal(storedClaim{sequence: sequence, record: seal})
@@ -97,24 +106,37 @@ func (p *feedPage) appendDecisions(throughIndex CommitIndex) (CommitIndex, error
 			return 0, err
 		}
 	}
-	// Only genesis has several records, and its commit index 0 also stands for "nothing is complete".
-	return CommitIndex(p.next.GetCommitIndex()), nil
+}
+
+// findSealAtCursor returns the sequence of the first seal that does not precede the cursor, or LastSequence+1.
+func (p *feedPage) findSealAtCursor() (Sequence, error) {
+	commitIndex := CommitIndex(p.next.GetCommitIndex())
+	first, err := p.findFirstSeal(commitIndex)
+	if err != nil || p.next.GetOrdinal() == 0 {
+		return first, err
+	}
+	end, err := p.findFirstSeal(commitIndex + 1)
+	return min(first+Sequence(p.next.GetOrdinal()), end), err
 }
 
 // findFirstSeal returns the sequence of the first claim sealed at or after commitIndex, or LastSequence+1.
 func (l *claimLoader) findFirstSeal(commitIndex CommitIndex) (Sequence, error) {
-	// Each seal takes a commit index of its own, so a recent index leaves few candidates.
-	laterEntryCount := l.counters.CommitIndex + 1 - min(commitIndex, l.counters.CommitIndex+1)
-	candidateCount := min(Sequence(laterEntryCount), l.counters.LastSequence)
-	first := l.counters.LastSequence - candidateCount + 1
 	var searchErr error
-	offset := sort.Search(int(candidateCount), func(i int) bool {
-		record, err := l.loadRecord(first + Sequence(i))
-		if err != nil {
-			searchErr = err
-		}
+	isSealedSince := func(sequence Sequence) bool {
+		record, err := l.loadRecord(sequence)
+		searchErr = cmp.Or(searchErr, err)
 		return getSealIndex(record) >= commitIndex
-	})
+	}
+	// Most cursors are recent, so the search first steps back from the last claim, by doubling distances.
+	first, end := Sequence(1), l.counters.LastSequence+1
+	for distance := Sequence(1); distance < end; distance *= 2 {
+		if !isSealedSince(end - distance) {
+			first = end - distance + 1
+			break
+		}
+		end -= distance
+	}
+	offset := sort.Search(int(end-first), func(i int) bool { return isSealedSince(first + Sequence(i)) })
 	return first + Sequence(offset), searchErr
 }
 
@@ -132,21 +154,25 @@ func (p *feedPage) appendDecision(commitIndex CommitIndex, ordinal uint32, clock
 func (p *feedPage) appendSeal(sealed storedClaim) error {
 	described, err := p.describeSeal(sealed, (*claim.Claim).ToEncodedProto)
 	p.filterBytes += len(described.GetClaim().GetScope().GetFilter().GetEncoded())
-	p.appendDecision(getSealIndex(sealed.record), 0, ClockReading(sealed.record.GetSealClockMs())).Kind = &bcrv1.Decision_Seal{Seal: described}
+	var ordinal uint32
+	if sealed.record.GetSealIndex() == p.next.GetCommitIndex() {
+		ordinal = p.next.GetOrdinal()
+	}
+	p.appendDecision(getSealIndex(sealed.record), ordinal, ClockReading(sealed.record.GetSealClockMs())).Kind = &bcrv1.Decision_Seal{Seal: described}
 	return err
 }
 
 // appendRecord appends the decisions of one feed record that do not precede the cursor.
 func (p *feedPage) appendRecord(key, value []byte) error {
 	var record registrypb.FeedRecord
-	if err := p.decodeValue(key, value, &record); err != nil {
+	if err := p.tables.DecodeValue(key, value, &record); err != nil {
 		return err
 	}
 	count := countDecisions(&record)
 	if count == 0 {
-		return p.database.recordCorruption("feed record %x is empty", key)
+		return p.database.RecordCorruption("feed record %x is empty", key)
 	}
-	commitIndex, firstOrdinal := readNumber(key[1:], 0), uint32(readNumber(key[1:], 1))+1-uint32(count)
+	commitIndex, firstOrdinal := keyspace.ReadNumber(key[1:], 0), uint32(keyspace.ReadNumber(key[1:], 1))+1-uint32(count)
 	for i := range count {
 		ordinal := firstOrdinal + uint32(i)
 		if commitIndex == p.next.GetCommitIndex() && ordinal < p.next.GetOrdinal() {

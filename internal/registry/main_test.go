@@ -60,13 +60,13 @@ func newRegistryWithRules(t registrytest.TB, rulesVersion uint32, edits ...func(
 func sealEmptyClaims(state *registrytest.Registry, count int) {
 	entries := make([]statemachine.Entry, count)
 	for i := range entries {
-		entries[i].Command = registry.EncodeSeal(state.BuildSeal(state.NewClaim(0, 0)))
+		entries[i].Command = state.EncodeSeals(state.BuildSeal(state.NewClaim(0, 0)))
 	}
 	state.Append(entries...)
 }
 
 func encodeTransfer(state *registrytest.Registry, recipient common.Address, amount uint64) []byte {
-	return registry.EncodeTransfer(&claim.Transfer{Authorization: state.NewAuthorization(), Recipient: recipient, Amount: amount})
+	return registry.EncodeTransfer(&claim.Transfer{Authorization: state.NewAuthorization(), Recipient: recipient, Amount: amount}, claim.Signature{})
 }
 
 func requireRefusal(t testing.TB, expected apierror.Reason, result registry.Result) {

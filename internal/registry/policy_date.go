@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/policy"
 )
@@ -38,6 +39,7 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 	}
 	hasUsedV020, v020Err := hasUsedVersion(policy.DateV020)
 	hasUsedV030, v030Err := hasUsedVersion(policy.DateV030)
+	hasUsedV040, v040Err := hasUsedVersion(policy.DateV040)
 	hasUsedV060, v060Err := hasUsedVersion(policy.DateV060)
 	date, hasClaims := policy.DateV040, r.counters.LastSequence > 0
 	switch {
@@ -47,10 +49,10 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 		date = policy.DateV020
 	case hasClaims:
 		date = policy.DateV030
-	case hasUsedV060: // Only a series of the genesis can have registered it, because any command records the date first.
+	case hasUsedV060, !hasUsedV040 && rulesVersion >= 5: // Only a series of the genesis can have registered a filter, because any command records the date first.
 		date = policy.DateV060
 	}
-	return date, cmp.Or(v020Err, v030Err, v060Err)
+	return date, cmp.Or(v020Err, v030Err, v040Err, v060Err)
 }
 
 // recordPolicyDate must precede each command that can change the result of inferPolicyDate.
@@ -65,7 +67,7 @@ func (t *transaction) recordPolicyDate() error {
 
 // EncodePolicyDate returns the command that advances the policy date.
 func EncodePolicyDate(date string) []byte {
-	return appendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_PolicyDate{PolicyDate: date}})
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_PolicyDate{PolicyDate: date}})
 }
 
 func (t *transaction) applyPolicyDate(date string) error {

@@ -6,19 +6,21 @@ import (
 	"math/bits"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
 
-// This file keeps the runs of each series and seriesClaimTable in step with the status of its claims.
+// This file keeps the runs of each series and keyspace.SeriesClaimTable in step with the status of its claims.
 
 // makeSeriesClaimKey returns a key that ascends with end: the series id and the height before end.Height as one 128-bit
 // number, and then end.LogIndex unless it is 0.
 func makeSeriesClaimKey(seriesID uint64, end claim.Bound) []byte {
 	height, borrow := bits.Sub64(end.Height, 1, 0)
 	if end.LogIndex == 0 {
-		return seriesClaimTable.makeKey(seriesID-borrow, height)
+		return keyspace.SeriesClaimTable.MakeKey(seriesID-borrow, height)
 	}
-	return seriesClaimTable.makeKey(seriesID-borrow, height, uint64(end.LogIndex))
+	return keyspace.SeriesClaimTable.MakeKey(seriesID-borrow, height, uint64(end.LogIndex))
 }
 
 // makeSeriesSeekKey returns the lowest key of a claim that ends after position.
@@ -35,7 +37,7 @@ func encodeSeriesClaim(stored storedClaim) (key, value []byte) {
 
 // loadSeriesClaim returns the claim of a series that covers position, which must be in a run. It loads no settlement.
 func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (storedClaim, error) {
-	_, value, err := l.seriesClaims.seekKey(makeSeriesSeekKey(seriesID, position))
+	_, value, err := l.seriesClaims.SeekKey(makeSeriesSeekKey(seriesID, position))
 	if err != nil {
 		return storedClaim{}, err
 	}
@@ -43,7 +45,7 @@ func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (st
 	record, err := l.loadRecord(Sequence(sequence))
 	if record.GetSeriesId() != seriesID || position.IsBefore(claim.RangeFromProto(record).From) {
 		// After a storage failure, this returns that failure.
-		err = l.database.recordCorruption("claim of series %d at height %s is missing", seriesID, position)
+		err = l.database.RecordCorruption("claim of series %d at height %s is missing", seriesID, position)
 	}
 	return storedClaim{sequence: Sequence(sequence), record: record}, err
 }
@@ -52,17 +54,17 @@ func (l *claimLoader) loadSeriesClaim(seriesID uint64, position claim.Bound) (st
 func (t *transaction) addSeriesClaim(sealed storedClaim) {
 	record := sealed.record
 	series := t.editSeries(record.GetSeriesId())
-	insertRun(series, seriesRun{Range: sealed.getRange(), finalEnd: sealed.getRange().From})
+	seriesruns.InsertRun(series, seriesruns.Run{Range: sealed.getRange(), FinalEnd: sealed.getRange().From})
 	t.putBytes(encodeSeriesClaim(sealed))
 	if record.GetThroughHeight() < record.GetCheckpointHeight() {
-		t.putBytes(backfillTable.makeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
+		t.putBytes(keyspace.BackfillTable.MakeKey(record.GetCheckpointHeight(), uint64(sealed.sequence)), nil)
 	}
 }
 
 // removeSeriesClaim converts the range of stored into a gap, unless the claim has been removed before.
 func (t *transaction) removeSeriesClaim(stored storedClaim) (isRemoved bool, _ error) {
 	key, expected := encodeSeriesClaim(stored)
-	if current, err := t.getBytes(key); err != nil || !bytes.Equal(current, expected) {
+	if current, err := t.tables.GetBytes(key); err != nil || !bytes.Equal(current, expected) {
 		return false, err
 	}
 	t.deleteKey(key)
@@ -82,11 +84,11 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 			return nil, err
 		}
 		for _, next := range due {
-			if err := t.settleClaims(next.settlement, next); err != nil {
+			if err := t.settleClaim(next.settlement, next); err != nil {
 				return nil, err
 			}
 			finalized = append(finalized, uint64(next.sequence))
-			markFinal(t.editSeries(series.GetId()), next.getRange())
+			seriesruns.MarkFinal(t.editSeries(series.GetId()), next.getRange())
 		}
 	}
 	t.counters.HasBacklog = t.counters.HasBacklog || len(finalized) == baseSettledPerTick
@@ -96,8 +98,8 @@ func (t *transaction) finalizeSeriesClaims() (finalized []uint64, _ error) {
 // listDueClaims returns up to maxCount open claims of series that can become final, each with that settlement. The open
 // claims of a run are in seal order and have equal windows, so they become due in order.
 func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (due []storedClaim, _ error) {
-	for _, run := range listRuns(series) {
-		for position := run.finalEnd; position.IsBefore(run.End) && len(due) < maxCount; {
+	for _, run := range seriesruns.ListRuns(series) {
+		for position := run.FinalEnd; position.IsBefore(run.End) && len(due) < maxCount; {
 			next, err := l.loadSeriesClaim(series.GetId(), position)
 			if err != nil {
 				return nil, err
@@ -117,7 +119,7 @@ func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (du
 }
 
 // revokeSeriesClaims removes from all series the claims whose checkpoint is above lastGoodHeight, and the skipped
-// blocks above it. Such a claim is in backfillTable, or ends at its checkpoint and is thus in a suffix of its series.
+// blocks above it. Such a claim is in keyspace.BackfillTable, or ends at its checkpoint and is thus in a suffix of its series.
 func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 	firstRevokedHeight := addSaturating(lastGoodHeight, 1)
 	loader := t.newClaimLoader()
@@ -127,9 +129,9 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 			return err
 		}
 	}
-	return t.scanRange(backfillTable.makeKey(firstRevokedHeight), backfillTable.makeUpperBound(), func(key, _ []byte) (bool, error) {
+	return t.tables.ScanRange(keyspace.BackfillTable.MakeKey(firstRevokedHeight), keyspace.BackfillTable.MakeUpperBound(), func(key, _ []byte) (bool, error) {
 		t.deleteKey(key)
-		revoked, err := loader.loadClaim(Sequence(readNumber(key[1:], 1)))
+		revoked, err := loader.loadClaim(Sequence(keyspace.ReadNumber(key[1:], 1)))
 		if err == nil {
 			_, err = t.removeSeriesClaim(revoked)
 		}
@@ -140,7 +142,7 @@ func (t *transaction) revokeSeriesClaims(lastGoodHeight uint64) error {
 // truncateSeries removes every claim and skipped block of series that reaches height.
 func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Series, height uint64) error {
 	from := claim.Bound{Height: height}
-	runIndex := findRun(series, from)
+	runIndex := seriesruns.FindRun(series, from)
 	if runIndex == len(series.GetRuns()) {
 		return nil
 	}
@@ -151,7 +153,7 @@ func (t *transaction) truncateSeries(loader *claimLoader, series *registrypb.Ser
 		}
 		from = first.getRange().From
 	}
-	t.deleteRange(makeSeriesSeekKey(series.GetId(), from), makeSeriesClaimKey(series.GetId(), endOfLedger))
-	t.retractCoverage(t.editSeries(series.GetId()), claim.Range{From: from, End: endOfLedger})
+	t.deleteRange(makeSeriesSeekKey(series.GetId(), from), makeSeriesClaimKey(series.GetId(), seriesruns.EndOfLedger))
+	t.retractCoverage(t.editSeries(series.GetId()), claim.Range{From: from, End: seriesruns.EndOfLedger})
 	return nil
 }

@@ -42,7 +42,7 @@ func requireRanges(t *testing.T, state *registrytest.Registry, expected string) 
 }
 
 func submitClaim(state *registrytest.Registry, statement *claim.Claim) registry.Result {
-	return state.Apply(registry.EncodeSeal(state.BuildSeal(statement)))
+	return state.Apply(state.EncodeSeals(state.BuildSeal(statement)))
 }
 
 func reportSeriesSweep(state *registrytest.Registry, watcherIndexes ...int) {
@@ -236,6 +236,13 @@ func TestFullSeriesClaimMayEndAtAnyHeight(t *testing.T) {
 	state.Seal(state.NewSeriesClaim(0, 21))
 	requireRefusal(t, apierror.FailedPrecondition, submitClaim(state, state.NewSeriesClaim(22, 22)))
 	state.Seal(state.NewSeriesClaim(22, 23))
+}
+
+func TestBlockThatFitsOneClaimNeedsNoSplit(t *testing.T) {
+	state := newSeriesRegistry(t)
+	state.AddBlocks(1, newLiquidations(0, claim.MaxBlockMatches+1)...)
+	state.Seal(state.NewSeriesClaim(0, 21))
+	requireRanges(t, state, "open 0-21")
 }
 
 func TestUnfreezeRevokesSeriesClaimsByCheckpoint(t *testing.T) {

@@ -4,22 +4,24 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 )
 
 // sequenceRange is the claims from first through last. Consecutive claims that become final in one tick with one deadline
-// share a key of settlementTable.
+// share a key of keyspace.SettlementTable.
 type sequenceRange struct{ first, last Sequence }
 
 func (r sequenceRange) makeSettlementKey() []byte {
 	if r.first == r.last {
-		return settlementTable.makeKey(uint64(r.last))
+		return keyspace.SettlementTable.MakeKey(uint64(r.last))
 	}
-	return settlementTable.makeKey(uint64(r.last), uint64(r.first))
+	return keyspace.SettlementTable.MakeKey(uint64(r.last), uint64(r.first))
 }
 
 func decodeSettlementKey(key []byte) sequenceRange {
-	return sequenceRange{first: Sequence(readNumber(key[len(key)-numberSize:], 0)), last: Sequence(readNumber(key[1:], 0))}
+	return sequenceRange{first: Sequence(keyspace.ReadNumber(key[len(key)-keyspace.NumberSize:], 0)), last: Sequence(keyspace.ReadNumber(key[1:], 0))}
 }
 
 const sequencesPerWord = 64
@@ -27,7 +29,7 @@ const sequencesPerWord = 64
 // settledSet is a bitmap of the settled claims of one state, whose words are loaded on demand. Spans are not in seal
 // order, so a seek for each would cost ten times as much as their scan.
 type settledSet struct {
-	cursor tableCursor
+	cursor keyspace.Cursor
 	words  map[Sequence]uint64
 }
 
@@ -48,7 +50,7 @@ func (s *settledSet) containsClaim(sequence Sequence) (_ bool, err error) {
 
 func (s *settledSet) loadWord(first Sequence) (word uint64, _ error) {
 	for next, end := first, first+sequencesPerWord; next < end; {
-		key, _, err := s.cursor.seekKey(settlementTable.makeKey(uint64(next)))
+		key, _, err := s.cursor.SeekKey(keyspace.SettlementTable.MakeKey(uint64(next)))
 		if key == nil || err != nil {
 			return word, err
 		}
@@ -60,34 +62,45 @@ func (s *settledSet) loadWord(first Sequence) (word uint64, _ error) {
 	return word, nil
 }
 
-// settleClaims is the only way out of the open status. It completes and stores settlement, and moves the bonds. The
-// claims are consecutive. The caller has seen in this transaction that they have no settlement, and adds the feed record.
-func (t *transaction) settleClaims(settlement *registrypb.Settlement, claims ...storedClaim) error {
+// settleClaim is settleClaims for one claim and any status.
+func (t *transaction) settleClaim(settlement *registrypb.Settlement, open storedClaim) error {
+	if err := t.settleClaims(settlement, open.sequence, []claimTerms{open.getTerms()}); err != nil || settlement.GetStatus() == statusFinal {
+		return err
+	}
+	return t.recordCoverageLoss(open)
+}
+
+// settleClaims is the only way out of the open status. It completes and stores settlement, and moves the bonds. The claims
+// are consecutive from first on, and either all or none are in a series. The caller has seen in this transaction that they have
+// no settlement, and adds the feed record.
+func (t *transaction) settleClaims(settlement *registrypb.Settlement, first Sequence, claims []claimTerms) error {
 	if len(claims) == 0 {
 		return nil
 	}
+	settled := sequenceRange{first, first + Sequence(len(claims)) - 1}
 	settlement.CommitIndex, settlement.ClockMs = uint64(t.counters.CommitIndex), uint64(t.counters.ClockMs)
-	t.putMessage(sequenceRange{claims[0].sequence, claims[len(claims)-1].sequence}.makeSettlementKey(), settlement)
+	t.putMessage(settled.makeSettlementKey(), settlement)
 	if t.counters.OpenClaimCount -= uint64(len(claims)); t.counters.OpenClaimCount == 0 {
 		t.counters.SettledThrough = t.counters.LastSequence
 	}
-	for _, open := range claims {
-		if settlement.GetStatus() == statusFinal {
-			t.finalizeSpan(open)
-		} else {
-			t.removeSpan(open, StageOpen)
+	t.cache.counts.CountSettlements(&t.tables, settled.first, settled.last, claims[0].isInSeries, settlement.GetStatus())
+	for i := range claims {
+		open, sequence := &claims[i], first+Sequence(i)
+		if recent := t.recentClaims.findTerms(sequence); recent != nil {
+			recent.isSettled = true
 		}
-		open.settlement = settlement
-		t.countTransition(open, countSettlement)
-		if err := t.releaseBond(open.record, settlement); err != nil {
+		if open.hasSubject && settlement.GetStatus() == statusFinal {
+			t.maxFinalSequence = max(t.maxFinalSequence, sequence)
+			t.recordWalletChange(open.walletSlots, walletversions.CoverageGain)
+		}
+		if err := t.releaseBond(open.account, open.bond, settlement); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *transaction) releaseBond(record *registrypb.Claim, settlement *registrypb.Settlement) error {
-	account, bond := getAccount(record), record.GetBond()
+func (t *transaction) releaseBond(account common.Address, bond uint64, settlement *registrypb.Settlement) error {
 	if settlement.GetStatus() != statusRefuted {
 		return t.updateBalance(account, funds{escrowed: bond}, funds{available: bond})
 	}

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
 )
 
 // buildSweepRecord returns a record that never changes, so its deadline is a lower bound: the clock at the seal plus
@@ -43,7 +45,7 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 	defer loader.closeCursors()
 	start := len(dst)
 	for _, series := range v.series {
-		for _, run := range listRuns(series) {
+		for _, run := range seriesruns.ListRuns(series) {
 			position, err := loader.searchOpenClaims(series.GetId(), run, func(open storedClaim) (bool, error) { return open.sequence < fromSequence, nil })
 			for limit := len(dst) + maxCount; err == nil && position.IsBefore(run.End) && len(dst) < limit; {
 				var next storedClaim
@@ -64,8 +66,8 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex CommitIndex) ([]uint64, error) {
 	var sequences []uint64
 	var record registrypb.FeedRecord
-	err := v.scanRange(feedTable.makeKey(uint64(afterCommitIndex+1)), feedTable.makeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (bool, error) {
-		err := v.decodeValue(key, value, &record)
+	err := v.tables.ScanRange(keyspace.FeedTable.MakeKey(uint64(afterCommitIndex+1)), keyspace.FeedTable.MakeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (bool, error) {
+		err := v.tables.DecodeValue(key, value, &record)
 		if record.GetRefuted() {
 			sequences = append(sequences, record.GetSettledSequences()...)
 		}

@@ -98,6 +98,9 @@ func (c *checker) checkAcknowledgement(op *operation) {
 			TransferId: key, Sender: transfer.GetAuthorization().GetAccount(),
 			Recipient: transfer.GetRecipient(), Amount: transfer.GetAmount(),
 		}
+		if decision.GetTransfer().GetSignature() != "" { // v0.5.0 and earlier stored neither field.
+			expected.Transfer, expected.Signature = transfer, request.GetSignature()
+		}
 		c.expect(ruleTransferStored, op,
 			decision.GetCursor().GetCommitIndex() == index && proto.Equal(decision.GetTransfer(), expected),
 			"the feed has %v for transfer %s", decision, key)

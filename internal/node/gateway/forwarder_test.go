@@ -53,8 +53,8 @@ func forwardClaim(t *testing.T, fake *fakeReplicas) (outcome sealing.Outcome) {
 	require.NoError(t, err)
 	candidate := &sealing.Candidate{IsVerified: true, Finish: func(final sealing.Outcome) { outcome = final }}
 	candidate.Claim = &claim.Claim{Scope: claim.Scope{Filter: filter}}
-	newForwarder(replicas, nil).commitCandidates(t.Context(), []*sealing.Candidate{candidate})
-	return outcome
+	newForwarder(replicas, nil).commitUnpacked(t.Context(), []*sealing.Candidate{candidate})
+	return candidate.ConcludeOutcome(outcome)
 }
 
 func TestRefusalAfterAResendIsAnUnknownOutcome(t *testing.T) {
@@ -84,6 +84,15 @@ func TestBatchLeavesASilentReplica(t *testing.T) {
 		require.Equal(t, sealed, forwardClaim(t, &fakeReplicas{laterOutcome: sealed}))
 		require.LessOrEqual(t, time.Since(startTime), statusInterval+statusTimeout+retryDelay)
 	})
+}
+
+func TestLeaderGetsOnlyABatchThatEveryFollowerHasFailed(t *testing.T) {
+	replicas := &replicaSet{latest: &sealingpb.ReplicaStatus{LeaderId: 1}, ready: map[*upstream]struct{}{{id: 1}: {}, {id: 2, candidateCount: 100}: {}}}
+	for followerAttemptCount, expectedID := range []uint64{2, 1} {
+		selected, _, err := replicas.selectUpstream(1, map[uint64]int{2: followerAttemptCount})
+		require.NoError(t, err)
+		require.Equal(t, expectedID, selected.id)
+	}
 }
 
 func TestGatewayStopsInAnotherRegistryEpoch(t *testing.T) {

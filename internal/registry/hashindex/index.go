@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/bits"
 	"slices"
 	"strings"
@@ -22,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 )
 
@@ -37,9 +37,9 @@ type Config struct {
 	FS vfs.FS
 	// Directory may hold other files, unless their names begin with "index-".
 	Directory string
-	// The log holds the sequences after BaseSequence and through LastSequence. BaseSequence never changes.
-	BaseSequence, LastSequence uint64
-	// TableEntryCount is the number of entries at which a table is full. An entry takes about 30 bytes of memory.
+	// The log holds the sequences from 1 through LastSequence.
+	LastSequence uint64
+	// TableEntryCount is the number of entries at which a table is full, and at most 2^21. An entry takes about 30 bytes of memory.
 	TableEntryCount int
 	// ReportFailure receives the error of a background write, after which Add fails.
 	ReportFailure func(error)
@@ -54,7 +54,8 @@ type Index struct {
 	tablesMutex sync.RWMutex
 	tables      []*table
 	current     *table
-	// runsMutex is held while runs are searched. The runs are consecutive, and a table is removed after its run is added.
+	// runsMutex is held while runs are searched. The runs are consecutive, and a table is removed after its run and the next
+	// one are added. So the latest TableEntryCount entries are always in memory.
 	runsMutex sync.RWMutex
 	runs      []*run
 	// mergeMutex keeps every run open.
@@ -101,7 +102,6 @@ func (x *Index) openRuns() (indexedSequence uint64, _ error) {
 	slices.SortFunc(candidates, func(left, right *run) int {
 		return cmp.Or(cmp.Compare(left.first, right.first), cmp.Compare(right.last, left.last))
 	})
-	indexedSequence = x.config.BaseSequence
 	for _, next := range candidates {
 		if next.first == indexedSequence+1 && next.last <= x.config.LastSequence {
 			if err := x.config.openRun(next); err != nil {
@@ -150,6 +150,11 @@ func (x *Index) Add(sequence uint64, keys ...uint64) error {
 	}
 }
 
+// PrefetchKey queues the word with which Add begins for key. Only the goroutine that calls Add may call it.
+func (x *Index) PrefetchKey(queue *prefetch.Queue, key uint64) {
+	queue.AddUint32(x.current.getSlot(hashKey(key)))
+}
+
 func (x *Index) appendTable(firstSequence uint64) {
 	x.current = newTable(firstSequence, x.config.TableEntryCount+maxKeyCount)
 	x.tablesMutex.Lock()
@@ -174,7 +179,7 @@ func (x *Index) flushTable(ctx context.Context, full *table) error {
 	x.runs = append(x.runs, created)
 	x.runsMutex.Unlock()
 	x.tablesMutex.Lock()
-	x.tables = slices.Delete(x.tables, 0, 1)
+	x.tables = slices.Delete(x.tables, 0, slices.Index(x.tables, full))
 	x.tablesMutex.Unlock()
 	x.scheduleMerge()
 	return nil
@@ -252,8 +257,10 @@ func (q Query) needsRange(candidates sequenceRange, matchCount int) bool {
 func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	var newer, older []uint64
 	x.tablesMutex.RLock()
-	for _, next := range iterateInOrder(x.tables, query.IsDescending) {
-		if len(newer) < query.MaxCount && next.first <= query.LastSequence {
+	for step := range x.tables {
+		i := query.getIndexAt(step, len(x.tables))
+		next := x.tables[i]
+		if len(newer) < query.MaxCount && next.first <= query.LastSequence && (i+1 == len(x.tables) || query.FirstSequence < x.tables[i+1].first) {
 			newer = next.appendMatches(newer, query)
 		}
 	}
@@ -262,11 +269,14 @@ func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	if query.IsDescending {
 		query.MaxCount -= len(newer)
 	}
+	if query.MaxCount == 0 || query.FirstSequence > query.LastSequence {
+		return newer, nil
+	}
 
 	x.runsMutex.RLock()
 	defer x.runsMutex.RUnlock()
-	for _, next := range iterateInOrder(x.runs, query.IsDescending) {
-		if query.needsRange(next.sequenceRange, len(older)) {
+	for step := range x.runs {
+		if next := x.runs[query.getIndexAt(step, len(x.runs))]; query.needsRange(next.sequenceRange, len(older)) {
 			if older, err = next.appendMatches(older, query); err != nil {
 				return nil, err
 			}
@@ -278,11 +288,12 @@ func (x *Index) ListSequences(query Query) (_ []uint64, err error) {
 	return append(older, newer[:min(len(newer), query.MaxCount-len(older))]...), nil
 }
 
-func iterateInOrder[Element any](elements []Element, isDescending bool) iter.Seq2[int, Element] {
-	if isDescending {
-		return slices.Backward(elements)
+// getIndexAt returns the index of the table or run, among count, that q reads at step.
+func (q Query) getIndexAt(step, count int) int {
+	if q.IsDescending {
+		return count - 1 - step
 	}
-	return slices.All(elements)
+	return step
 }
 
 func (x *Index) reportMergeProgress() {

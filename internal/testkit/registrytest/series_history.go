@@ -18,7 +18,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// This file edits a snapshot, and so repeats the formats of keys.go, state.go and snapshot.go in package registry.
+// This file edits a snapshot, and so repeats the formats of packages keyspace, snapshotstream and registry.
 const (
 	snapshotHeaderSize = 12
 	frameHeaderSize    = 8
@@ -123,10 +123,6 @@ func (h *seriesHistory) writeTables(add func(key, value []byte)) {
 			}))
 		},
 		func(_, sequence uint64) { add(makeKey('t', sequence), binary.BigEndian.AppendUint64(nil, h.clockMs)) },
-		func(number, sequence uint64) {
-			add(append(makeKey('v'), h.deriveID(number)...), encodeMessage(&registrypb.Outcome{CommitIndex: h.getFinalIndex(number) - 1, Sequence: sequence}))
-		},
-		func(_, sequence uint64) { add(slices.Concat(makeKey('w'), Borrower[:], makeKey(3, sequence)), nil) },
 	} {
 		for number := uint64(1); number <= h.count; number++ {
 			writePair(number, h.claimCount+number)

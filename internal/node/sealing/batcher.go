@@ -1,0 +1,73 @@
+package sealing
+
+import (
+	"sync"
+	"time"
+
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+const (
+	batchInterval = 4 * time.Millisecond
+	// busyInterval follows a batch of at least busyCount candidates. Each batch costs every replica calls and fsyncs: see journal/packs.md.
+	busyInterval, busyCount = 12 * time.Millisecond, 8
+)
+
+// Batcher groups the candidates of all requests. It sends one batch in each interval, so a lone candidate does not wait, and a further
+// one whenever it has what one pack and one command can hold. It is safe for concurrent use.
+type Batcher[Item any] struct {
+	// Send runs on a goroutine of its own.
+	Send func([]Item)
+	// GetMinInterval, unless it is nil, can lengthen the next interval.
+	GetMinInterval func() time.Duration
+
+	mutex        sync.Mutex
+	open         []Item
+	openBytes    int
+	isScheduled  bool
+	lastSendTime time.Time
+	lastCount    int
+}
+
+// Add queues the item of candidate.
+func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
+	members := &candidate.Members
+	byteCount := packcodec.EntryHeaderBytes + len(members.Body) + len(members.Positions) + len(candidate.MemberKinds) +
+		len(members.LastMatches)*ledger.MaxPackedEventSize + len(candidate.Claim.Filter.Encode())
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.open, b.openBytes = append(b.open, item), b.openBytes+byteCount
+	if b.openBytes >= packcodec.TargetBytes || len(b.open) == registry.MaxBatchSealCount {
+		b.sendOpenBatch()
+	} else if !b.isScheduled {
+		b.isScheduled = true
+		time.AfterFunc(b.getInterval()-time.Since(b.lastSendTime), func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.isScheduled = false
+			b.sendOpenBatch()
+		})
+	}
+}
+
+// getInterval requires b.mutex.
+func (b *Batcher[Item]) getInterval() time.Duration {
+	interval := batchInterval
+	if b.lastCount >= busyCount {
+		interval = busyInterval
+	}
+	if b.GetMinInterval != nil {
+		return max(interval, b.GetMinInterval())
+	}
+	return interval
+}
+
+// sendOpenBatch requires b.mutex.
+func (b *Batcher[Item]) sendOpenBatch() {
+	if len(b.open) > 0 {
+		go b.Send(b.open)
+		b.open, b.openBytes, b.lastSendTime, b.lastCount = nil, 0, time.Now(), len(b.open)
+	}
+}

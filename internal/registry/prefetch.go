@@ -1,0 +1,41 @@
+package registry
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
+)
+
+// prefetchedClaimCount is the number of the claims whose cache misses overlap. See journal/apply-without-disk-reads.md.
+const prefetchedClaimCount = 32
+
+// prefetchSeals loads the first words of the tables that applying seals will read and write.
+func (t *transaction) prefetchSeals(seals []decodedSeal) {
+	queue, index := &t.cache.prefetches, t.database.claims.Index
+	addresses := make([]common.Address, 0, 2*prefetchedClaimCount)
+	for i := range seals {
+		record := &seals[i].record
+		index.PrefetchKey(queue, claimlog.HashID(getID(record)))
+		addresses = append(addresses, getAccount(record))
+		if subject := getSubject(record); subject != nil {
+			if t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, walletversions.HashWallet(*subject)); *subject != getAccount(record) {
+				addresses = append(addresses, *subject)
+			}
+		}
+	}
+	for _, address := range addresses {
+		index.PrefetchKey(queue, claimlog.HashAddress(address))
+	}
+	t.database.addresses.PrefetchRows(queue, addresses)
+}
+
+// prefetchSettlements is prefetchSeals for the finalization of claims.
+func (t *transaction) prefetchSettlements(claims []claimTerms) {
+	accounts := make([]common.Address, 0, prefetchedClaimCount)
+	for i := range claims {
+		accounts = append(accounts, claims[i].account)
+		t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, claims[i].walletSlots)
+	}
+	t.database.addresses.PrefetchRows(&t.cache.prefetches, accounts)
+}
