@@ -30,6 +30,7 @@ type writerCache struct {
 
 	// These are buffers.
 	prefetches   prefetch.Queue
+	sealBatch    registrypb.SealBatch
 	decodedSeals []decodedSeal
 	dueClaims    []claimTerms
 	events       []ledger.Event

@@ -82,16 +82,17 @@ func (d *delta) findChange(hash uint64, address common.Address, changeCount int)
 	return &d.changes[link-1]
 }
 
-// putRow requires that d is not full.
-func (d *delta) putRow(hash uint64, address common.Address, row Row) {
+// putRow returns the stored row. d must not be full.
+func (d *delta) putRow(hash uint64, address common.Address, row Row) *Row {
 	slot, link := d.findSlot(hash, address)
 	if int(link) > d.committedCount {
 		d.changes[link-1].row = row
-		return
+		return &d.changes[link-1].row
 	}
 	d.changes[d.count] = change{address, link, row}
 	d.count++
 	slot.Store(getTag(hash) | uint32(d.count))
+	return &d.changes[d.count-1].row
 }
 
 // listLatestChanges returns the last change of each address in deltas, in ascending order of the addresses. Only the first

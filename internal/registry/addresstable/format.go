@@ -122,6 +122,7 @@ func (t *Table) loadChangeLog() error {
 		t.current.getNewestDelta().lastLogNumber = t.lastLogNumber
 		return true, nil
 	})
+	t.lastRow = nil
 	for _, next := range t.current.deltas {
 		next.committedCount = next.count
 	}

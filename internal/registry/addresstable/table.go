@@ -58,6 +58,10 @@ type Table struct {
 	lastLogNumber uint64
 	encodeBuffer  []byte
 	hashes        []uint64
+	// A seal reads and writes one row several times. lastRow is nil or the row of lastAddress: readRow, or an uncommitted change.
+	lastAddress common.Address
+	lastRow     *Row
+	readRow     Row
 
 	fullDeltas chan *delta
 	// folded is the result of the latest fold, which signals foldFinished.
@@ -98,9 +102,6 @@ func (t *Table) Close() {
 	t.worker.Wait()
 }
 
-// GetUncommitted returns the version that always has the latest changes. Only the writer may use it, with the database itself as its base.
-func (t *Table) GetUncommitted() *Version { return &t.current }
-
 // GetCommitted returns an immutable version. Nothing may be uncommitted. Its base is a snapshot of the database from after the commit and before the next fold starts.
 func (t *Table) GetCommitted() *Version { return new(t.current) }
 
@@ -127,14 +128,30 @@ func (t *Table) PrefetchRows(queue *prefetch.Queue, addresses []common.Address) 
 	queue.LoadWords()
 }
 
+// GetRow is Version.GetRow for the latest changes.
+func (t *Table) GetRow(address common.Address) (_ Row, err error) {
+	if t.lastRow == nil || t.lastAddress != address {
+		t.lastAddress, t.lastRow = address, nil
+		if t.readRow, err = t.current.GetRow(t.config.Database, address); err != nil {
+			return Row{}, err
+		}
+		t.lastRow = &t.readRow
+	}
+	return *t.lastRow, nil
+}
+
 // PutRow replaces the row of address.
 func (t *Table) PutRow(address common.Address, row Row) {
+	if t.lastRow != nil && t.lastRow != &t.readRow && t.lastAddress == address {
+		*t.lastRow = row
+		return
+	}
 	newest := t.current.getNewestDelta()
 	if newest.isFull() {
 		newest = newDelta(newest.ordinal+1, min(2*len(newest.changes), t.config.MaxDeltaCapacity))
 		t.current.deltas = append(slices.Clip(t.current.deltas), newest)
 	}
-	newest.putRow(hashAddress(address), address, row)
+	t.lastAddress, t.lastRow = address, newest.putRow(hashAddress(address), address, row)
 	t.current.changeCount = newest.count
 }
 
@@ -142,6 +159,7 @@ func (t *Table) PutRow(address common.Address, row Row) {
 // atomically. key and value are valid only during the call.
 func (t *Table) WriteChanges(put func(key, value []byte)) {
 	const maxChangesPerValue = 4096
+	t.lastRow = nil
 	for _, next := range t.current.deltas[t.unfoldedIndex:] {
 		for changes := range slices.Chunk(next.changes[next.committedCount:next.count], maxChangesPerValue) {
 			t.lastLogNumber++

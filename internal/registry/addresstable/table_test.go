@@ -72,7 +72,7 @@ func (f *fixture) commitChanges(changeCount int) {
 	for range changeCount {
 		address := makeAddress(f.random.IntN(1 + f.random.IntN(f.addressCount)))
 		f.PrefetchRows(new(prefetch.Queue), []common.Address{address})
-		current, err := f.GetUncommitted().GetRow(f.database, address)
+		current, err := f.GetRow(address)
 		require.NoError(f.t, err)
 		require.Equal(f.t, rows[address], current)
 		rows[address] = addresstable.Row{
