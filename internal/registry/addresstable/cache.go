@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 const (
@@ -90,7 +91,7 @@ type cache struct {
 }
 
 func newCache(maxSlotCount int) *cache {
-	return &cache{slots: make([]cacheSlot, min(minCacheSlotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
+	return &cache{slots: prefetch.MakeTable[cacheSlot](min(minCacheSlotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
 }
 
 func (c *cache) getSlot(index uint64) *cacheSlot { return &c.slots[index&uint64(len(c.slots)-1)] }
@@ -133,7 +134,7 @@ func (c *cache) putRow(address common.Address, row Row, ordinal uint32) *cache {
 }
 
 func (c *cache) buildLargerCache() *cache {
-	larger := &cache{slots: make([]cacheSlot, 2*len(c.slots)), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
+	larger := &cache{slots: prefetch.MakeTable[cacheSlot](2 * len(c.slots)), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
 	for i := range c.slots {
 		if slot := &c.slots[i]; slot.header.Load() != 0 {
 			larger.insertRow(slot.loadAddress(), slot.loadRow(), getOrdinal(slot.header.Load()))
