@@ -9,10 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/ballast"
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/watcher"
 )
+
+// watcherBallastBytes is a watcher's garbage of 3 s at 10,000 claims a second. See journal/watcher-cost.md.
+const watcherBallastBytes = 2 << 20
 
 func init() { registerCommand(newWatcherCommand) }
 
@@ -50,7 +54,7 @@ func newWatcherCommand() *cobra.Command {
 			if err := connection.checkURLLists(command.Context(), config.IndexLocations, nil); err != nil {
 				return err
 			}
-			return watcher.RunHost(command.Context(), config)
+			return ballast.RunWithSmallerBallast(watcherBallastBytes*len(config.Identities), func() error { return watcher.RunHost(command.Context(), config) })
 		},
 	}
 	connection.bindFlags(command)

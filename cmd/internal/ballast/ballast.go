@@ -9,7 +9,10 @@ import "runtime"
 const heapBallastBytes = 512 << 20
 
 // RunWithBallast calls run while an allocation of heapBallastBytes is live. Its pages are never touched.
-func RunWithBallast(run func() error) error {
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+func RunWithBallast(run func() error) error { return RunWithSmallerBallast(heapBallastBytes, run) }
+
+// RunWithSmallerBallast is RunWithBallast with at most maxBytes.
+func RunWithSmallerBallast(maxBytes int, run func() error) error {
+	defer runtime.KeepAlive(make([]byte, min(maxBytes, heapBallastBytes)))
 	return run()
 }
