@@ -172,6 +172,17 @@ func (s *sweeper) countPackedClaims(ctx context.Context, packed *task) outcome {
 	}
 	buffer := claimBufferPool.Get().(*[]sealedClaim)
 	defer claimBufferPool.Put(buffer)
+	if packed.decoded != nil && s.Indexes.isLocal() {
+		defer packed.releaseRecords()
+		var result outcome
+		for first := 0; first < packed.claimCount; first += 128 {
+			*buffer = packed.packed.appendClaims((*buffer)[:0], packed.decoded.records[:min(first+128, packed.claimCount)], first)
+			packed.claims = *buffer
+			part := s.countClaims(ctx, packed)
+			result.disputed, result.settled, result.successors = append(result.disputed, part.disputed...), append(result.settled, part.settled...), append(result.successors, part.successors...)
+		}
+		return result
+	}
 	*buffer = packed.appendClaims((*buffer)[:0])
 	packed.claims = *buffer
 	return s.countClaims(ctx, packed)
