@@ -44,6 +44,7 @@ type coordinator struct {
 	queues        [taskKindCount]taskHeap
 	runningCounts [taskKindCount]int
 	workers       sync.WaitGroup
+	idleWorker    chan *task
 	completions   chan completion
 	mergeLimits   [taskKindCount]mergeLimit
 	// blockingIndex is the lowest watermark that passes another claim. It starts at 1, because the claims before the
@@ -59,13 +60,19 @@ type coordinator struct {
 func newCoordinator(owner *sweeper, start cursor) *coordinator {
 	return &coordinator{
 		backlog: newBacklog(start), sweeper: owner, pacer: backupPacer{payee: owner.Payee, concurrency: 1}, creationTime: time.Now(),
-		completions: make(chan completion), blockingIndex: 1, outageBackoff: wait.Backoff{Min: minOutageDelay, Max: maxOutageDelay},
+		completions: make(chan completion), idleWorker: make(chan *task), blockingIndex: 1, outageBackoff: wait.Backoff{Min: minOutageDelay, Max: maxOutageDelay},
 	}
 }
 
 // runTasks resolves the claims of messages until ctx ends.
 func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage) error {
 	defer c.workers.Wait()
+	defer close(c.idleWorker)
+	c.workers.Go(func() {
+		for started := range c.idleWorker {
+			c.runTask(ctx, started)
+		}
+	})
 	defer func() { c.sweeper.summary.Store(new(c.getSummary())) }()
 	summaryTicks, delayTimer := time.Tick(summaryInterval), time.NewTimer(0)
 	for {
@@ -281,14 +288,20 @@ func (c *coordinator) startTasks(ctx context.Context) {
 			started := c.mergeQueuedCounts(c.queues[kind].popTask())
 			started.holdsWatermark = c.sweeper.designation.Load() != nil && len(c.openTasks) > 0 && c.openTasks[0].task == started
 			c.runningCounts[kind]++
-			c.workers.Go(func() {
-				result := started.run(c.sweeper, ctx, started)
-				select {
-				case c.completions <- completion{started, result}:
-				case <-ctx.Done():
-				}
-			})
+			select {
+			case c.idleWorker <- started:
+			default:
+				c.workers.Go(func() { c.runTask(ctx, started) })
+			}
 		}
+	}
+}
+
+func (c *coordinator) runTask(ctx context.Context, started *task) {
+	result := started.run(c.sweeper, ctx, started)
+	select {
+	case c.completions <- completion{started, result}:
+	case <-ctx.Done():
 	}
 }
 
