@@ -21,20 +21,20 @@ import (
 
 // proposeOperatorCommand commits command under the id in the request's header. Without one, the replica chooses the id, which
 // covers the delays after the request's arrival.
-func (s *Server) proposeOperatorCommand(ctx context.Context, command []byte) (registry.Result, error) {
+func (s *adminService) proposeOperatorCommand(ctx context.Context, command []byte) (registry.Result, error) {
 	_, result, err := s.beginOperatorCommand(ctx, command)
 	return result, err
 }
 
 // beginOperatorCommand is like proposeOperatorCommand, and also returns the id for the command's further steps.
-func (s *Server) beginOperatorCommand(ctx context.Context, command []byte) (id commandid.ID, result registry.Result, err error) {
+func (s *adminService) beginOperatorCommand(ctx context.Context, command []byte) (id commandid.ID, result registry.Result, err error) {
 	var header string
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		header = call.RequestHeader().Get(commandid.Header)
 	}
 	for {
 		if header == "" {
-			id, err = readConsistent(ctx, s, nil, func(view *registry.View) (commandid.ID, error) { return commandid.New(uint64(view.CommitIndex())), nil })
+			id, err = readConsistent(ctx, s.backend, nil, func(view *registry.View) (commandid.ID, error) { return commandid.New(uint64(view.CommitIndex())), nil })
 		} else if id, err = commandid.Parse(header); err != nil {
 			err = apierror.New(apierror.InvalidArgument, "%v", err)
 		}
@@ -49,14 +49,15 @@ func (s *Server) beginOperatorCommand(ctx context.Context, command []byte) (id c
 }
 
 // createPrecondition permits membership changes until a command of the operator follows the one with id.
-func (s *Server) createPrecondition(id commandid.ID) replica.Precondition {
+func (s *adminService) createPrecondition(id commandid.ID) replica.Precondition {
 	return func(ctx context.Context) error {
-		return certifyingReplica{server: s}.ReadState(ctx, func(view *registry.View) error { return view.CheckOperatorCommand(id) })
+		_, err := readConsistent(ctx, s.backend, nil, func(view *registry.View) (any, error) { return nil, view.CheckOperatorCommand(id) })
+		return err
 	}
 }
 
 // AddReplica implements AdminService.
-func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaRequest) (*bcrv1.AddReplicaResponse, error) {
+func (s *adminService) AddReplica(ctx context.Context, request *bcrv1.AddReplicaRequest) (*bcrv1.AddReplicaResponse, error) {
 	added := genesis.ReplicaFromProto(request.GetReplica())
 	if err := added.Validate(); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
@@ -74,7 +75,7 @@ func (s *Server) AddReplica(ctx context.Context, request *bcrv1.AddReplicaReques
 }
 
 // RemoveReplica implements AdminService.
-func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
+func (s *adminService) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
 	id, _, err := s.beginOperatorCommand(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -94,19 +95,19 @@ func (s *Server) RemoveReplica(ctx context.Context, request *bcrv1.RemoveReplica
 }
 
 // RevokeGateway implements AdminService.
-func (s *Server) RevokeGateway(ctx context.Context, request *bcrv1.RevokeGatewayRequest) (*bcrv1.RevokeGatewayResponse, error) {
+func (s *adminService) RevokeGateway(ctx context.Context, request *bcrv1.RevokeGatewayRequest) (*bcrv1.RevokeGatewayResponse, error) {
 	result, err := s.proposeOperatorCommand(ctx, registry.EncodeGatewayRevocation(request.GetGatewayId()))
 	return &bcrv1.RevokeGatewayResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // TransferLeader implements AdminService.
-func (s *Server) TransferLeader(ctx context.Context, request *bcrv1.TransferLeaderRequest) (*bcrv1.TransferLeaderResponse, error) {
+func (s *adminService) TransferLeader(ctx context.Context, request *bcrv1.TransferLeaderRequest) (*bcrv1.TransferLeaderResponse, error) {
 	err := s.config.Replica.HandOverLeadership(ctx, request.GetReplicaId())
 	return &bcrv1.TransferLeaderResponse{CommitIndex: uint64(s.config.Replica.GetStatus().AppliedIndex)}, err
 }
 
 // Vouch implements AdminService.
-func (s *Server) Vouch(ctx context.Context, request *bcrv1.VouchRequest) (*bcrv1.VouchResponse, error) {
+func (s *adminService) Vouch(ctx context.Context, request *bcrv1.VouchRequest) (*bcrv1.VouchResponse, error) {
 	status := s.config.Replica.GetStatus()
 	if request.GetReplicaId() != status.ID {
 		return nil, apierror.New(apierror.FailedPrecondition, "replica_id is %d, but this is replica %d", request.GetReplicaId(), status.ID)
@@ -115,7 +116,7 @@ func (s *Server) Vouch(ctx context.Context, request *bcrv1.VouchRequest) (*bcrv1
 }
 
 // SetSweepQuorum implements AdminService.
-func (s *Server) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuorumRequest) (*bcrv1.SetSweepQuorumResponse, error) {
+func (s *adminService) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuorumRequest) (*bcrv1.SetSweepQuorumResponse, error) {
 	quorum, err := claim.SweepQuorumFromProto(request.GetQuorum())
 	if err != nil {
 		return nil, err
@@ -125,7 +126,7 @@ func (s *Server) SetSweepQuorum(ctx context.Context, request *bcrv1.SetSweepQuor
 }
 
 // SetLimits implements AdminService.
-func (s *Server) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest) (*bcrv1.SetLimitsResponse, error) {
+func (s *adminService) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest) (*bcrv1.SetLimitsResponse, error) {
 	limits, err := claim.LimitsFromProto(request.GetLimits())
 	if err != nil {
 		return nil, err
@@ -135,7 +136,7 @@ func (s *Server) SetLimits(ctx context.Context, request *bcrv1.SetLimitsRequest)
 }
 
 // Unfreeze implements AdminService.
-func (s *Server) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (*bcrv1.UnfreezeResponse, error) {
+func (s *adminService) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (*bcrv1.UnfreezeResponse, error) {
 	attestors, err := ledger.AttestorSetFromProto(request.GetAttestors())
 	if err != nil {
 		return nil, err
@@ -145,7 +146,7 @@ func (s *Server) Unfreeze(ctx context.Context, request *bcrv1.UnfreezeRequest) (
 }
 
 // PinState implements AdminService.
-func (s *Server) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
+func (s *adminService) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1.PinStateResponse, error) {
 	result, err := s.proposeCommand(ctx, replica.PriorityNormal, registry.EncodePinState())
 	return &bcrv1.PinStateResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
@@ -154,7 +155,7 @@ func (s *Server) PinState(ctx context.Context, _ *bcrv1.PinStateRequest) (*bcrv1
 const stateHashIdleTimeout = 30 * time.Second
 
 // GetStateHash implements AdminService.
-func (s *Server) GetStateHash(ctx context.Context, request *bcrv1.GetStateHashRequest) (*bcrv1.GetStateHashResponse, error) {
+func (s *adminService) GetStateHash(ctx context.Context, request *bcrv1.GetStateHashRequest) (*bcrv1.GetStateHashResponse, error) {
 	if err := s.waitApplied(ctx, registry.CommitIndex(request.GetCommitIndex())); err != nil {
 		return nil, err
 	}

@@ -22,8 +22,8 @@ const (
 )
 
 // SetArchive implements AdminService.
-func (s *Server) SetArchive(ctx context.Context, request *bcrv1.SetArchiveRequest) (*bcrv1.SetArchiveResponse, error) {
-	current, err := readConsistent(ctx, s, nil, func(view *registry.View) (registry.Archive, error) { return view.GetArchive(), nil })
+func (s *adminService) SetArchive(ctx context.Context, request *bcrv1.SetArchiveRequest) (*bcrv1.SetArchiveResponse, error) {
+	current, err := readConsistent(ctx, s.backend, nil, func(view *registry.View) (registry.Archive, error) { return view.GetArchive(), nil })
 	// Ending the eviction must work while the archive is down.
 	if url := request.GetUrl(); err == nil && url != "" && (url != current.URL || request.GetAllowsEviction()) {
 		err = s.initializeArchive(ctx, url)
@@ -36,7 +36,7 @@ func (s *Server) SetArchive(ctx context.Context, request *bcrv1.SetArchiveReques
 }
 
 // initializeArchive writes the marker only if every voter reads a new object, so that a directory on one host's own disk is refused.
-func (s *Server) initializeArchive(ctx context.Context, url string) error {
+func (s *adminService) initializeArchive(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	key := "probes/" + rand.Text()
@@ -70,7 +70,7 @@ func (s *Server) initializeArchive(ctx context.Context, url string) error {
 	return bucket.Initialize(ctx)
 }
 
-func (s *Server) handleReadProbe(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+func (s *adminService) handleReadProbe(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	key, url, _ := strings.Cut(string(request), " ")

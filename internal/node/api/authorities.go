@@ -12,7 +12,7 @@ import (
 // methodListAuthorities returns one byte, which is 1 if the replica has recovered, and the hashes of the certificate authorities that it trusts.
 const methodListAuthorities = "authority.list"
 
-func (s *Server) handleListAuthorities(context.Context, uint64, []byte) ([]byte, error) {
+func (s *adminService) handleListAuthorities(context.Context, uint64, []byte) ([]byte, error) {
 	response := []byte{0}
 	if s.config.Replica.GetStatus().Recovered {
 		response[0] = 1
@@ -34,7 +34,7 @@ func isAuthorityListUsable(response []byte, isRecovered bool) bool {
 //
 // Gateways of an older authority need the answers of a majority. Its replicas are accepted until a member reports the
 // retirement, because in a rotation no majority may be able to form without them.
-func (s *Server) monitorAuthorities(ctx context.Context) {
+func (s *adminService) monitorAuthorities(ctx context.Context) {
 	endpoint := s.config.Transport
 	for len(endpoint.ListTrustedAuthorities()) > 1 {
 		responses, hasMajority := s.pollMembers(ctx, methodListAuthorities, nil, func(response []byte) bool {

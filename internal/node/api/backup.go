@@ -27,10 +27,10 @@ const (
 
 // StreamBackup implements AdminService. It holds one view throughout, which delays no write but keeps the
 // replica from reclaiming the disk space of values that are overwritten meanwhile.
-func (s *Server) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest, stream *connect.ServerStream[bcrv1.StreamBackupResponse]) error {
-	sender := &backupWriter{server: s, stream: stream, sendTime: time.Now()}
+func (s *adminService) StreamBackup(ctx context.Context, _ *bcrv1.StreamBackupRequest, stream *connect.ServerStream[bcrv1.StreamBackupResponse]) error {
+	sender := &backupWriter{service: s, stream: stream, sendTime: time.Now()}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
-	report, err := readConsistent(ctx, s, nil, func(view *registry.View) (*bcrv1.BackupReport, error) {
+	report, err := readConsistent(ctx, s.backend, nil, func(view *registry.View) (*bcrv1.BackupReport, error) {
 		sender.lastSequence = view.LastSequence()
 		getPack := func(ctx context.Context, pack registry.Pack) ([]byte, error) {
 			sender.sentSequence = pack.FirstSequence
@@ -89,8 +89,8 @@ func waitForFetch(ctx context.Context, fetchPack func(context.Context) ([]byte, 
 
 // backupWriter sends what is written to it as chunks, until the server drains.
 type backupWriter struct {
-	server *Server
-	stream *connect.ServerStream[bcrv1.StreamBackupResponse]
+	service *adminService
+	stream  *connect.ServerStream[bcrv1.StreamBackupResponse]
 
 	sentSequence, lastSequence registry.Sequence
 	sendTime                   time.Time
@@ -106,7 +106,7 @@ func (w *backupWriter) Write(data []byte) (int, error) {
 }
 
 func (w *backupWriter) sendChunk(chunk []byte) error {
-	if w.server.isDraining() {
+	if w.service.isDraining() {
 		return errDraining
 	}
 	w.sendTime = time.Now()

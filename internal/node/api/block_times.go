@@ -14,7 +14,7 @@ import (
 const maxBlockTimeHeights = 256
 
 // GetBlockTimes implements RegistryService.
-func (s *Server) GetBlockTimes(ctx context.Context, request *bcrv1.GetBlockTimesRequest) (*bcrv1.GetBlockTimesResponse, error) {
+func (s *readService) GetBlockTimes(ctx context.Context, request *bcrv1.GetBlockTimesRequest) (*bcrv1.GetBlockTimesResponse, error) {
 	heights, firstHeight := request.GetHeights(), s.config.Genesis.Source.FirstHeight
 	if len(heights) == 0 || len(heights) > maxBlockTimeHeights {
 		return nil, apierror.New(apierror.InvalidArgument, "heights has %d entries; expected 1 to %d", len(heights), maxBlockTimeHeights)
@@ -26,7 +26,7 @@ func (s *Server) GetBlockTimes(ctx context.Context, request *bcrv1.GetBlockTimes
 	if err != nil {
 		return nil, err
 	}
-	commitIndex, err := readLocal(s, func(view *registry.View) (registry.CommitIndex, error) {
+	commitIndex, err := readLocal(s.backend, func(view *registry.View) (registry.CommitIndex, error) {
 		return view.CommitIndex(), headers.CheckUnfreezeCount(len(view.LastGoodHeights()))
 	})
 	if err != nil {

@@ -41,35 +41,35 @@ func (s certificateService) CertifyBook(ctx context.Context, request *bcrv1.Cert
 }
 
 // certifyingReplica implements certify.Replica.
-type certifyingReplica struct{ server *Server }
+type certifyingReplica struct{ reads *readService }
 
 func (r certifyingReplica) ReadState(ctx context.Context, read func(*registry.View) error) error {
-	_, err := readConsistent(ctx, r.server, nil, func(view *registry.View) (struct{}, error) { return struct{}{}, read(view) })
+	_, err := readConsistent(ctx, r.reads.backend, nil, func(view *registry.View) (struct{}, error) { return struct{}{}, read(view) })
 	return err
 }
 
 func (r certifyingReplica) ReadVerdicts(
 	ctx context.Context, policy *verdict.Policy, wallets []common.Address, read func(*registry.View) error,
 ) ([]*bcrv1.Verdict, error) {
-	return readVerdicts(ctx, r.server, nil, func(view *registry.View, getTime func() time.Time) ([]*bcrv1.Verdict, error) {
+	return readVerdicts(ctx, r.reads, nil, func(view *registry.View, getTime func() time.Time) ([]*bcrv1.Verdict, error) {
 		if err := read(view); err != nil {
 			return nil, err
 		}
 		return evaluateBatch(ctx, wallets, func(ctx context.Context, chunk []common.Address) ([]*bcrv1.Verdict, error) {
-			return r.server.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
+			return r.reads.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
 		})
 	})
 }
 
 func (r certifyingReplica) CommitCommand(ctx context.Context, command []byte) error {
-	_, err := r.server.proposeCommand(ctx, replica.PriorityNormal, command)
+	_, err := r.reads.proposeCommand(ctx, replica.PriorityNormal, command)
 	return err
 }
 
 func (r certifyingReplica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
-	return r.server.config.Replica.CancelOnRefusal(ctx)
+	return r.reads.config.Replica.CancelOnRefusal(ctx)
 }
 
 func (r certifyingReplica) ListVoters() []uint64 {
-	return r.server.config.Replica.GetStatus().Membership.GetVoters()
+	return r.reads.config.Replica.GetStatus().Membership.GetVoters()
 }

@@ -19,7 +19,7 @@ const (
 	maxBacklogBytes = 1 << 30
 )
 
-func (s *Server) handleCheckSpace(context.Context, uint64, []byte) ([]byte, error) {
+func (s *writeService) handleCheckSpace(context.Context, uint64, []byte) ([]byte, error) {
 	if s.config.Replica.GetStatus().Recovered && s.config.Packs.GetStatus().BacklogBytes > maxBacklogBytes {
 		return []byte{1}, s.config.CheckDiskSpace()
 	}
@@ -28,7 +28,7 @@ func (s *Server) handleCheckSpace(context.Context, uint64, []byte) ([]byte, erro
 
 // checkDiskSpace returns the refusal for new claims and transfers unless this replica and a majority of the voters have
 // more than their reserve. Every replica stores what any of them accepts, and a refutation needs a majority.
-func (s *Server) checkDiskSpace() error {
+func (s *writeService) checkDiskSpace() error {
 	if refusal := s.voterSpaceRefusal.Load(); refusal != nil {
 		return refusal
 	}
@@ -36,7 +36,7 @@ func (s *Server) checkDiskSpace() error {
 }
 
 // monitorVoterSpace keeps voterSpaceRefusal and backlogRefusal current until ctx ends.
-func (s *Server) monitorVoterSpace(ctx context.Context) {
+func (s *writeService) monitorVoterSpace(ctx context.Context) {
 	for wait.Sleep(ctx, spacePollInterval) == nil {
 		reports := s.pollVoterSpace(ctx)
 		s.voterSpaceRefusal.Store(findSpaceRefusal(reports))
@@ -51,7 +51,7 @@ type spaceReport struct {
 	err      error
 }
 
-func (s *Server) pollVoterSpace(ctx context.Context) []spaceReport {
+func (s *writeService) pollVoterSpace(ctx context.Context) []spaceReport {
 	ctx, cancel := context.WithTimeout(ctx, spacePollTimeout)
 	defer cancel()
 	voters := s.config.Replica.GetStatus().Membership.GetVoters()

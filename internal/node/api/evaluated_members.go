@@ -17,7 +17,7 @@ const maxEvaluationFetches = 8
 type suspenderKey struct{}
 
 // ReadLocalMembers is loadMembers without the fetch of a missing body.
-func (s *Server) ReadLocalMembers(body registry.Body) (claim.Members, error) {
+func (s *readService) ReadLocalMembers(body registry.Body) (claim.Members, error) {
 	compressed, err := s.config.Packs.ReadLocalBody(body)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func (s *Server) ReadLocalMembers(body registry.Body) (claim.Members, error) {
 }
 
 // loadEvaluatedMembers is loadMembers for an evaluation. It releases the evaluation's worker while it fetches a missing body.
-func (s *Server) loadEvaluatedMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
+func (s *readService) loadEvaluatedMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
 	suspend, hasWorker := ctx.Value(suspenderKey{}).(admission.Suspender)
 	if !hasWorker {
 		return s.loadMembers(ctx, body)

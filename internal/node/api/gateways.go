@@ -13,7 +13,7 @@ import (
 )
 
 // serveGateways answers the calls of gateways on the peer transport.
-func (s *Server) serveGateways() {
+func (s *writeService) serveGateways() {
 	for method, handle := range map[string]transport.CallHandler{sealing.MethodGetStatus: s.handleGatewayStatus, sealing.MethodCommit: s.handleGatewayBatch} {
 		s.config.Transport.HandleGatewayCall(method, func(ctx context.Context, gatewayID uint64, request []byte) ([]byte, error) {
 			s.handlers.RLock()
@@ -21,7 +21,7 @@ func (s *Server) serveGateways() {
 			if err := s.CheckReady(); err != nil {
 				return nil, err
 			}
-			if _, err := readLocal(s, func(view *registry.View) (any, error) { return nil, view.CheckGateway(gatewayID) }); err != nil {
+			if _, err := readLocal(s.backend, func(view *registry.View) (any, error) { return nil, view.CheckGateway(gatewayID) }); err != nil {
 				return nil, err
 			}
 			return handle(ctx, gatewayID, request)
@@ -29,8 +29,8 @@ func (s *Server) serveGateways() {
 	}
 }
 
-func (s *Server) handleGatewayStatus(context.Context, uint64, []byte) ([]byte, error) {
-	return readLocal(s, func(view *registry.View) ([]byte, error) {
+func (s *writeService) handleGatewayStatus(context.Context, uint64, []byte) ([]byte, error) {
+	return readLocal(s.backend, func(view *registry.View) ([]byte, error) {
 		status := &sealingpb.ReplicaStatus{
 			CommitIndex: uint64(view.CommitIndex()), RegistryEpoch: view.Epoch(), LastGoodHeights: view.LastGoodHeights(), PeerAddresses: map[uint64]string{},
 		}
@@ -46,7 +46,7 @@ func (s *Server) handleGatewayStatus(context.Context, uint64, []byte) ([]byte, e
 	})
 }
 
-func (s *Server) handleGatewayBatch(ctx context.Context, gatewayID uint64, request []byte) ([]byte, error) {
+func (s *writeService) handleGatewayBatch(ctx context.Context, gatewayID uint64, request []byte) ([]byte, error) {
 	return s.gate.AdmitGatewayCall(ctx, gatewayID, len(request), func(ctx context.Context) ([]byte, error) {
 		candidates, err := sealing.DecodeCandidates(gatewayID, request)
 		if err != nil { // The reason of err would blame the claims.

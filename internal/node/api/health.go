@@ -9,12 +9,12 @@ import (
 )
 
 // GetHealth implements RegistryService.
-func (s *Server) GetHealth(context.Context, *bcrv1.GetHealthRequest) (*bcrv1.GetHealthResponse, error) {
+func (s *readService) GetHealth(context.Context, *bcrv1.GetHealthRequest) (*bcrv1.GetHealthResponse, error) {
 	return &bcrv1.GetHealthResponse{CommitIndex: uint64(s.config.Replica.GetStatus().AppliedIndex), Health: s.config.Health.GetHealth()}, nil
 }
 
 // ReportReadiness implements RegistryService.
-func (s *Server) ReportReadiness(ctx context.Context, request *bcrv1.ReportReadinessRequest) (*bcrv1.ReportReadinessResponse, error) {
+func (s *readService) ReportReadiness(ctx context.Context, request *bcrv1.ReportReadinessRequest) (*bcrv1.ReportReadinessResponse, error) {
 	if role := request.GetRole(); role != bcrv1.DaemonRole_DAEMON_ROLE_KEEPER && role != bcrv1.DaemonRole_DAEMON_ROLE_WATCHER {
 		return nil, apierror.New(apierror.InvalidArgument, "role is %v; expected DAEMON_ROLE_KEEPER or DAEMON_ROLE_WATCHER", role)
 	}

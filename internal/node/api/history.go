@@ -27,7 +27,7 @@ const (
 )
 
 // GetHistory implements RegistryService.
-func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
+func (s *readService) GetHistory(ctx context.Context, request *bcrv1.GetHistoryRequest) (*bcrv1.GetHistoryResponse, error) {
 	wallet, policy, err := s.parseWalletQuery(ctx, request.GetWallet(), request.GetPolicy())
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (s *Server) GetHistory(ctx context.Context, request *bcrv1.GetHistoryReques
 		return nil, err
 	}
 	var chainID uint64
-	page, err := readConsistent(ctx, s, request.GetConsistency(), func(view *registry.View) (verdict.HistoryPage, error) {
+	page, err := readConsistent(ctx, s.backend, request.GetConsistency(), func(view *registry.View) (verdict.HistoryPage, error) {
 		response.CommitIndex, chainID = uint64(view.CommitIndex()), view.Source().ChainID
 		if view.IsFrozen() {
 			response.CompleteRanges = nil
@@ -85,7 +85,7 @@ func appendCompleteRanges(ranges, added []*bcrv1.HeightRange) []*bcrv1.HeightRan
 	})
 }
 
-func (s *Server) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistoryResponse, chainID uint64, events []ledger.Event) error {
+func (s *readService) addHistoryEvents(ctx context.Context, response *bcrv1.GetHistoryResponse, chainID uint64, events []ledger.Event) error {
 	if len(events) == 0 {
 		return nil
 	}

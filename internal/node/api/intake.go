@@ -19,7 +19,7 @@ import (
 var errOnlyClaims = apierror.New(apierror.Unavailable, "a gateway takes only SubmitClaim: send this request to a replica")
 
 // SubmitClaim implements RegistryService.
-func (s *Server) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
+func (s *writeService) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
 	return submitClaim(ctx, s.verifier, request)
 }
 

@@ -13,7 +13,7 @@ const memberPollInterval, memberPollTimeout = 100 * time.Millisecond, 2 * time.S
 
 // pollMembers calls method on every other member, and returns the responses that satisfy isValid within memberPollTimeout.
 // hasMajority means that the replica has recovered, and that it and the responders include a majority of the voters.
-func (s *Server) pollMembers(ctx context.Context, method string, request []byte, isValid func(response []byte) bool) (responses [][]byte, hasMajority bool) {
+func (s *adminService) pollMembers(ctx context.Context, method string, request []byte, isValid func(response []byte) bool) (responses [][]byte, hasMajority bool) {
 	ctx, cancel := context.WithTimeout(ctx, memberPollTimeout)
 	defer cancel()
 	status, ownID := s.config.Replica.GetStatus(), s.config.Transport.ID()

@@ -17,7 +17,7 @@ import (
 )
 
 // ListMembers implements RegistryService.
-func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequest) (*bcrv1.ListMembersResponse, error) {
+func (s *readService) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequest) (*bcrv1.ListMembersResponse, error) {
 	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (s *Server) ListMembers(ctx context.Context, request *bcrv1.ListMembersRequ
 const membersPerMessage = 500
 
 // StreamMembers implements RegistryService.
-func (s *Server) StreamMembers(
+func (s *readService) StreamMembers(
 	ctx context.Context, request *bcrv1.StreamMembersRequest, stream *connect.ServerStream[bcrv1.StreamMembersResponse],
 ) error {
 	body, err := s.loadBody(ctx, request.GetConsistency(), request.GetClaimId())
@@ -65,7 +65,7 @@ func (s *Server) StreamMembers(
 }
 
 // GetBody implements RegistryService.
-func (s *Server) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+func (s *readService) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
 	located, err := s.locateBody(ctx, request.GetConsistency(), request.GetClaimId(), bodycodec.MaxBodySize/claim.MaxMembers)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (s *Server) GetBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*b
 }
 
 // GetAbsenceProof implements RegistryService.
-func (s *Server) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceProofRequest) (*bcrv1.GetAbsenceProofResponse, error) {
+func (s *readService) GetAbsenceProof(ctx context.Context, request *bcrv1.GetAbsenceProofRequest) (*bcrv1.GetAbsenceProofResponse, error) {
 	if request.GetPosition() == nil {
 		return nil, apierror.New(apierror.InvalidArgument, "position is required")
 	}
@@ -102,8 +102,8 @@ type locatedBody struct {
 }
 
 // locateBody finds a claim's body, and reserves memory for a response with bytesPerMember for each member.
-func (s *Server) locateBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string, bytesPerMember int) (located locatedBody, err error) {
-	located.Body, err = readConsistent(ctx, s, consistency, func(view *registry.View) (registry.Body, error) {
+func (s *readService) locateBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string, bytesPerMember int) (located locatedBody, err error) {
+	located.Body, err = readConsistent(ctx, s.backend, consistency, func(view *registry.View) (registry.Body, error) {
 		located.commitIndex = view.CommitIndex()
 		sequence, err := findClaim(view, claimIDText)
 		if err != nil {
@@ -123,7 +123,7 @@ type loadedBody struct {
 	members claim.Members
 }
 
-func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
+func (s *readService) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
 	loaded.locatedBody, err = s.locateBody(ctx, consistency, claimIDText, hex.EncodedLen(ledger.MaxPackedEventSize))
 	if err == nil && loaded.MemberCount > 0 {
 		loaded.members, err = s.loadMembers(ctx, loaded.Body)
@@ -132,7 +132,7 @@ func (s *Server) loadBody(ctx context.Context, consistency *bcrv1.Consistency, c
 }
 
 // loadMembers returns the members of a body that has at least one.
-func (s *Server) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
+func (s *readService) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
 	compressed, err := s.config.Packs.ReadBody(ctx, body)
 	if err != nil {
 		return nil, err

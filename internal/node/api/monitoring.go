@@ -25,7 +25,7 @@ const (
 var verdictUpdateOrigin = time.Now()
 
 // StreamVerdicts implements RegistryService.
-func (s *Server) StreamVerdicts(
+func (s *readService) StreamVerdicts(
 	ctx context.Context, request *bcrv1.StreamVerdictsRequest, output *connect.ServerStream[bcrv1.StreamVerdictsResponse],
 ) error {
 	policy, err := s.parsePolicy(ctx, request.GetPolicy())
@@ -64,7 +64,7 @@ func (s *Server) StreamVerdicts(
 	}
 }
 
-func (s *Server) newMonitor(ctx context.Context, request *bcrv1.StreamVerdictsRequest) (*verdict.Monitor, error) {
+func (s *readService) newMonitor(ctx context.Context, request *bcrv1.StreamVerdictsRequest) (*verdict.Monitor, error) {
 	return admission.RunOnWorker(ctx, func() (*verdict.Monitor, error) {
 		wallets, err := parseWallets(request.GetWallets())
 		if err == nil {

@@ -46,7 +46,7 @@ type TokenConfig struct {
 }
 
 // checkOperatorToken compares hashes, of which the expected one is public, so timing reveals nothing.
-func (s *Server) checkOperatorToken(request *http.Request) error {
+func (s *adminService) checkOperatorToken(request *http.Request) error {
 	token, ok := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
 	if !ok || sha256.Sum256([]byte(token)) != s.config.Genesis.OperatorTokenHash {
 		if ok && s.getTokenVerdict() == tokenRetired { // It may be the current token, which another replica accepts.
@@ -66,19 +66,19 @@ func (s *Server) checkOperatorToken(request *http.Request) error {
 }
 
 // getTokenVerdict returns a final verdict, or tokenUnverified.
-func (s *Server) getTokenVerdict() tokenVerdict {
+func (s *adminService) getTokenVerdict() tokenVerdict {
 	if s.config.Tokens.States[s.config.Genesis.OperatorTokenHash] != provision.TokenUsable {
 		return tokenRetired
 	}
 	return tokenVerdict(s.finalTokenVerdict.Load())
 }
 
-func (s *Server) handleGetTokenState(_ context.Context, _ uint64, request []byte) ([]byte, error) {
+func (s *adminService) handleGetTokenState(_ context.Context, _ uint64, request []byte) ([]byte, error) {
 	return []byte{byte(s.config.Tokens.States[common.BytesToHash(request)])}, nil
 }
 
 // waitForTokenVerdict polls the peers until the verdict is final or ctx ends.
-func (s *Server) waitForTokenVerdict(ctx context.Context) {
+func (s *adminService) waitForTokenVerdict(ctx context.Context) {
 	for !s.verifyToken(ctx).isFinal() {
 		if wait.Sleep(ctx, memberPollInterval) != nil {
 			return
@@ -87,7 +87,7 @@ func (s *Server) waitForTokenVerdict(ctx context.Context) {
 }
 
 // verifyToken polls the peers unless the verdict is final.
-func (s *Server) verifyToken(ctx context.Context) tokenVerdict {
+func (s *adminService) verifyToken(ctx context.Context) tokenVerdict {
 	if verdict := s.getTokenVerdict(); verdict.isFinal() {
 		return verdict
 	}
@@ -105,7 +105,7 @@ func (s *Server) verifyToken(ctx context.Context) tokenVerdict {
 }
 
 // fetchTokenStates returns the state of this replica's token at this replica and at each member that answers.
-func (s *Server) fetchTokenStates(ctx context.Context) (states []provision.TokenState, hasMajority bool) {
+func (s *adminService) fetchTokenStates(ctx context.Context) (states []provision.TokenState, hasMajority bool) {
 	responses, hasMajority := s.pollMembers(ctx, methodGetTokenState, s.config.Genesis.OperatorTokenHash[:], func(response []byte) bool { return len(response) == 1 })
 	states = []provision.TokenState{provision.TokenUsable}
 	for _, response := range responses {

@@ -16,11 +16,11 @@ import (
 )
 
 // PlanClaims implements RegistryService.
-func (s *Server) PlanClaims(ctx context.Context, request *bcrv1.PlanClaimsRequest) (*bcrv1.PlanClaimsResponse, error) {
+func (s *readService) PlanClaims(ctx context.Context, request *bcrv1.PlanClaimsRequest) (*bcrv1.PlanClaimsResponse, error) {
 	return serveRead[*bcrv1.PlanClaimsResponse](ctx, s, request, s.preparePlan, readVerdicts)
 }
 
-func (s *Server) preparePlan(request *bcrv1.PlanClaimsRequest) (preparedRead, error) {
+func (s *readService) preparePlan(request *bcrv1.PlanClaimsRequest) (preparedRead, error) {
 	wallet, walletErr := hexfield.ParseAddress("wallet", request.GetWallet())
 	account, accountErr := parseOptionalAddress("account", request.GetAccount())
 	if _, isKnown := bcrv1.Renewal_name[int32(request.GetRenewal())]; !isKnown {
@@ -49,7 +49,7 @@ func (s *Server) preparePlan(request *bcrv1.PlanClaimsRequest) (preparedRead, er
 	}, cmp.Or(walletErr, accountErr)
 }
 
-func (s *Server) describeSigningContext(view *registry.View) *bcrv1.SigningContext {
+func (s *readService) describeSigningContext(view *registry.View) *bcrv1.SigningContext {
 	checkpoint, _ := view.LatestCheckpoint() // A plan requires one.
 	return &bcrv1.SigningContext{
 		RegistryId: s.config.Genesis.RegistryID.Hex(), RegistryEpoch: view.Epoch(), ClockMs: uint64(view.ClockMs()), SourceId: view.Source().ID.Hex(),
@@ -58,7 +58,7 @@ func (s *Server) describeSigningContext(view *registry.View) *bcrv1.SigningConte
 }
 
 // getEvaluatedTimestamp returns the timestamp of an attested block. It releases the evaluation's worker while it waits for the header.
-func (s *Server) getEvaluatedTimestamp(ctx context.Context, height uint64) (uint64, error) {
+func (s *readService) getEvaluatedTimestamp(ctx context.Context, height uint64) (uint64, error) {
 	headers, err := s.config.Headers.GetViewWithHeight(height)
 	if err != nil {
 		refusal := ctx.Value(suspenderKey{}).(admission.Suspender)(func() { headers, err = s.config.Headers.WaitForHeight(ctx, height) })

@@ -39,7 +39,7 @@ func TestFilterOfAPolicyIsExpandedOnlyOnAWorker(t *testing.T) {
 		synctest.Wait()
 		newAdmittedCall(gate, func(ctx context.Context) {
 			request := &bcrv1.GetVerdictRequest{Policy: &bcrv1.Policy{Filter: &bcrv1.Filter{Clauses: []*bcrv1.Clause{{}}}}}
-			_, err := new(Server).evaluateRequest(ctx, view, startTime, common.Address{}, request)
+			_, err := new(readService).evaluateRequest(ctx, view, startTime, common.Address{}, request)
 			assert.Equal(t, apierror.InvalidScope, apierror.ReasonOf(err))
 		})()
 		assert.Equal(t, time.Second, time.Since(startTime))

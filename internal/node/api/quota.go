@@ -13,14 +13,14 @@ const (
 	hostWritesPerSecond, hostWriteBurst = 100, 10_000
 )
 
-func (s *Server) admitTransfer(ctx context.Context) error {
+func (s *writeService) admitTransfer(ctx context.Context) error {
 	if err := s.checkDiskSpace(); err != nil {
 		return err
 	}
 	return chargeHostQuota(ctx, s.transferQuota, "transfers")
 }
 
-func (s *Server) admitEvidence(ctx context.Context) error {
+func (s *writeService) admitEvidence(ctx context.Context) error {
 	return chargeHostQuota(ctx, s.evidenceQuota, "pieces of evidence")
 }
 

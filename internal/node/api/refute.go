@@ -25,7 +25,7 @@ type sharedOutcome struct {
 }
 
 // Refute implements RegistryService.
-func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
+func (s *writeService) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcrv1.RefuteResponse, error) {
 	claimID, claimErr := hexfield.ParseHash("claim_id", request.GetClaimId())
 	payee, payeeErr := hexfield.ParseAddress("payee", request.GetPayee())
 	getSharedRefusal := func() error {
@@ -58,9 +58,9 @@ func (s *Server) Refute(ctx context.Context, request *bcrv1.RefuteRequest) (*bcr
 	return &bcrv1.RefuteResponse{CommitIndex: uint64(result.CommitIndex), Settlement: result.Settlement}, nil
 }
 
-func (s *Server) shareSettlement(claimID common.Hash) {
+func (s *writeService) shareSettlement(claimID common.Hash) {
 	var commitIndex registry.CommitIndex
-	sealed, _ := readLocal(s, func(view *registry.View) (*bcrv1.SealedClaim, error) { // After an error, nothing is shared.
+	sealed, _ := readLocal(s.backend, func(view *registry.View) (*bcrv1.SealedClaim, error) { // After an error, nothing is shared.
 		sequence, err := view.FindClaim(claimID)
 		if err != nil {
 			return nil, err

@@ -15,11 +15,11 @@ import (
 )
 
 // ListRequiredMembers implements RegistryService.
-func (s *Server) ListRequiredMembers(ctx context.Context, request *bcrv1.ListRequiredMembersRequest) (*bcrv1.ListRequiredMembersResponse, error) {
+func (s *readService) ListRequiredMembers(ctx context.Context, request *bcrv1.ListRequiredMembersRequest) (*bcrv1.ListRequiredMembersResponse, error) {
 	return serveRead[*bcrv1.ListRequiredMembersResponse](ctx, s, request, s.prepareRequiredMembers, readWithoutHead)
 }
 
-func (s *Server) prepareRequiredMembers(request *bcrv1.ListRequiredMembersRequest) (preparedRead, error) {
+func (s *readService) prepareRequiredMembers(request *bcrv1.ListRequiredMembersRequest) (preparedRead, error) {
 	if request.GetScope().GetSubject() == "" {
 		return nil, apierror.New(apierror.InvalidArgument, "scope.subject is required, because the registry indexes events by wallet")
 	}

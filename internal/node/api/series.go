@@ -17,21 +17,21 @@ import (
 const seriesPollTimeout = time.Second
 
 // ListSeries implements RegistryService.
-func (s *Server) ListSeries(ctx context.Context, request *bcrv1.ListSeriesRequest) (*bcrv1.ListSeriesResponse, error) {
+func (s *readService) ListSeries(ctx context.Context, request *bcrv1.ListSeriesRequest) (*bcrv1.ListSeriesResponse, error) {
 	if request.AfterCheckpointHeight != nil {
 		s.waitForUnclaimedRange(ctx, request.GetAfterCheckpointHeight())
 	}
-	return readOnWorker(ctx, s, request.GetConsistency(), (*registry.View).ListSeries)
+	return readOnWorker(ctx, s.backend, request.GetConsistency(), (*registry.View).ListSeries)
 }
 
 // waitForUnclaimedRange returns once the local state has a checkpoint above afterHeight, a series has lost a claim,
 // the state cannot be read, or seriesPollTimeout has elapsed.
-func (s *Server) waitForUnclaimedRange(ctx context.Context, afterHeight uint64) {
+func (s *readService) waitForUnclaimedRange(ctx context.Context, afterHeight uint64) {
 	ctx, cancel := context.WithTimeout(ctx, seriesPollTimeout)
 	defer cancel()
 	// The methods that are used here stay valid after the view's release.
 	getView := func() (*registry.View, error) {
-		return readLocal(s, func(view *registry.View) (*registry.View, error) { return view, nil })
+		return readLocal(s.backend, func(view *registry.View) (*registry.View, error) { return view, nil })
 	}
 	first, err := getView()
 	for view := first; err == nil && ctx.Err() == nil; view, err = getView() {
@@ -46,8 +46,8 @@ func (s *Server) waitForUnclaimedRange(ctx context.Context, afterHeight uint64) 
 }
 
 // checkSeriesMembers refuses a verified all-wallet claim before its body is written.
-func (s *Server) checkSeriesMembers(ctx context.Context, seal *registry.Seal) error {
-	_, err := checkWrite(ctx, s, func(view *registry.View) (any, error) {
+func (s *writeService) checkSeriesMembers(ctx context.Context, seal *registry.Seal) error {
+	_, err := checkWrite(ctx, s.backend, func(view *registry.View) (any, error) {
 		// Another attempt may have sealed this claim meanwhile. Apply then returns its result.
 		if _, isSealed, err := view.GetStoredResult(seal.ID); isSealed || err != nil {
 			return nil, err
@@ -58,7 +58,7 @@ func (s *Server) checkSeriesMembers(ctx context.Context, seal *registry.Seal) er
 }
 
 // AddSeries implements AdminService.
-func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest) (*bcrv1.AddSeriesResponse, error) {
+func (s *adminService) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest) (*bcrv1.AddSeriesResponse, error) {
 	definition, err := claim.SeriesDefinitionFromProto(request.GetDefinition())
 	if err != nil {
 		return nil, err
@@ -71,13 +71,13 @@ func (s *Server) AddSeries(ctx context.Context, request *bcrv1.AddSeriesRequest)
 }
 
 // RetireSeries implements AdminService.
-func (s *Server) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
+func (s *adminService) RetireSeries(ctx context.Context, request *bcrv1.RetireSeriesRequest) (*bcrv1.RetireSeriesResponse, error) {
 	result, err := s.proposeOperatorCommand(ctx, registry.EncodeRetireSeries(request.GetName()))
 	return &bcrv1.RetireSeriesResponse{CommitIndex: uint64(result.CommitIndex)}, err
 }
 
 // SetPolicyDate implements AdminService.
-func (s *Server) SetPolicyDate(ctx context.Context, request *bcrv1.SetPolicyDateRequest) (*bcrv1.SetPolicyDateResponse, error) {
+func (s *adminService) SetPolicyDate(ctx context.Context, request *bcrv1.SetPolicyDateRequest) (*bcrv1.SetPolicyDateResponse, error) {
 	date := request.GetPolicyDate()
 	if !slices.ContainsFunc(policy.ListReleases(), func(release policy.Release) bool { return release.Date == date }) {
 		return nil, apierror.New(apierror.InvalidArgument, "policy_date %.20q is not that of a release; this replica's newest is %s", date, policy.NewestDate)
@@ -87,7 +87,7 @@ func (s *Server) SetPolicyDate(ctx context.Context, request *bcrv1.SetPolicyDate
 }
 
 // GetPolicyCatalog returns the built-in policies under the policy date of the local state.
-func (s *Server) GetPolicyCatalog() (policy.Catalog, error) {
+func (s *readService) GetPolicyCatalog() (policy.Catalog, error) {
 	view, err := s.config.State.View()
 	if err != nil {
 		return policy.Catalog{}, err
@@ -97,7 +97,7 @@ func (s *Server) GetPolicyCatalog() (policy.Catalog, error) {
 }
 
 // SetDesignatedAccounts implements AdminService.
-func (s *Server) SetDesignatedAccounts(ctx context.Context, request *bcrv1.SetDesignatedAccountsRequest) (*bcrv1.SetDesignatedAccountsResponse, error) {
+func (s *adminService) SetDesignatedAccounts(ctx context.Context, request *bcrv1.SetDesignatedAccountsRequest) (*bcrv1.SetDesignatedAccountsResponse, error) {
 	accounts, err := claim.DesignatedAccountsFromProto(request.GetAccounts())
 	if err != nil {
 		return nil, err

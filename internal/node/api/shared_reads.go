@@ -16,7 +16,7 @@ import (
 type preparedRead func(ctx context.Context, view *registry.View, now time.Time) (proto.Message, error)
 
 // viewReader is readVerdicts or readWithoutHead.
-type viewReader func(context.Context, *Server, *bcrv1.Consistency, func(*registry.View, func() time.Time) (proto.Message, error)) (proto.Message, error)
+type viewReader func(context.Context, *readService, *bcrv1.Consistency, func(*registry.View, func() time.Time) (proto.Message, error)) (proto.Message, error)
 
 type readRequest[Request any] interface {
 	*Request
@@ -26,14 +26,14 @@ type readRequest[Request any] interface {
 
 // readWithoutHead is readVerdicts for a read that needs no confirmed head.
 func readWithoutHead(
-	ctx context.Context, s *Server, consistency *bcrv1.Consistency, read func(*registry.View, func() time.Time) (proto.Message, error),
+	ctx context.Context, s *readService, consistency *bcrv1.Consistency, read func(*registry.View, func() time.Time) (proto.Message, error),
 ) (proto.Message, error) {
-	return readConsistent(ctx, s, consistency, func(view *registry.View) (proto.Message, error) { return read(view, time.Now) })
+	return readConsistent(ctx, s.backend, consistency, func(view *registry.View) (proto.Message, error) { return read(view, time.Now) })
 }
 
 // serveRead answers one request by itself.
 func serveRead[Response proto.Message, Request interface{ GetConsistency() *bcrv1.Consistency }](
-	ctx context.Context, s *Server, request Request, prepare func(Request) (preparedRead, error), readView viewReader,
+	ctx context.Context, s *readService, request Request, prepare func(Request) (preparedRead, error), readView viewReader,
 ) (response Response, _ error) {
 	read, err := prepare(request)
 	if err != nil {
@@ -52,7 +52,7 @@ type sharedCall struct {
 }
 
 // newSharedReadHandler returns a batchHandler whose linearizable calls share one read barrier and one view.
-func newSharedReadHandler[Message any, Request readRequest[Message]](s *Server, prepare func(Request) (preparedRead, error), readView viewReader) batchHandler {
+func newSharedReadHandler[Message any, Request readRequest[Message]](s *readService, prepare func(Request) (preparedRead, error), readView viewReader) batchHandler {
 	serveAlone := newUnaryHandler(func(ctx context.Context, request *Message) (proto.Message, error) {
 		return serveRead[proto.Message](ctx, s, Request(request), prepare, readView)
 	})
@@ -87,7 +87,7 @@ func newSharedReadHandler[Message any, Request readRequest[Message]](s *Server, 
 	}
 }
 
-func (s *Server) serveSharedCalls(ctx context.Context, calls []sharedCall, readView viewReader) {
+func (s *readService) serveSharedCalls(ctx context.Context, calls []sharedCall, readView viewReader) {
 	refusal := httpserver.RecoverPanic(func() error {
 		_, err := readView(ctx, s, nil, func(view *registry.View, getTime func() time.Time) (unused proto.Message, _ error) {
 			evaluateCalls(calls, view, getTime())

@@ -17,7 +17,7 @@ import (
 )
 
 // SubmitEvidence implements RegistryService.
-func (s *Server) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
+func (s *writeService) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
 	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func parseOmission(claimIDText string, proofMessage *bcrv1.EventProof) (common.H
 }
 
 // SubmitTransfer implements RegistryService.
-func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransferRequest) (*bcrv1.SubmitTransferResponse, error) {
+func (s *writeService) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransferRequest) (*bcrv1.SubmitTransferResponse, error) {
 	transfer, err := claim.TransferFromProto(request.GetTransfer())
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func (s *Server) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransf
 }
 
 // ReportSweep implements RegistryService.
-func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error) {
+func (s *writeService) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error) {
 	watermark, err := claim.WatermarkFromProto(request.GetWatermark())
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func (s *Server) ReportSweep(ctx context.Context, request *bcrv1.ReportSweepRequ
 }
 
 // SubmitCheckpoint implements RegistryService.
-func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitCheckpointRequest) (*bcrv1.SubmitCheckpointResponse, error) {
+func (s *writeService) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitCheckpointRequest) (*bcrv1.SubmitCheckpointResponse, error) {
 	checkpoint, err := ledger.SignedCheckpointFromProto(request.GetCheckpoint())
 	if err != nil {
 		return nil, err
@@ -102,7 +102,7 @@ func (s *Server) SubmitCheckpoint(ctx context.Context, request *bcrv1.SubmitChec
 }
 
 // SubmitConflict implements RegistryService.
-func (s *Server) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConflictRequest) (*bcrv1.SubmitConflictResponse, error) {
+func (s *writeService) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConflictRequest) (*bcrv1.SubmitConflictResponse, error) {
 	first, err := ledger.SignedCheckpointFromProto(request.GetFirst())
 	if err != nil {
 		return nil, err
@@ -119,7 +119,7 @@ func (s *Server) SubmitConflict(ctx context.Context, request *bcrv1.SubmitConfli
 }
 
 // SubmitRotation implements RegistryService.
-func (s *Server) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotationRequest) (*bcrv1.SubmitRotationResponse, error) {
+func (s *writeService) SubmitRotation(ctx context.Context, request *bcrv1.SubmitRotationRequest) (*bcrv1.SubmitRotationResponse, error) {
 	rotation, err := ledger.RotationFromProto(request.GetRotation())
 	if err != nil {
 		return nil, err
