@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,8 +23,9 @@ import (
 // ../shared/testdata/evm is absent from beside the repository.
 func FindBlockFiles(t testing.TB, pattern string) []string {
 	t.Helper()
-	_, thisFile, _, _ := runtime.Caller(0)
-	directory := filepath.Join(filepath.Dir(thisFile), "../../../../shared/testdata/evm")
+	moduleFile, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
+	require.NoError(t, err)
+	directory := filepath.Join(filepath.Dir(string(moduleFile)), "../shared/testdata/evm")
 	if _, err := os.Stat(directory); err != nil {
 		t.Skipf("the real EVM blocks are not available: %v", err)
 	}
