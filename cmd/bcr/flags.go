@@ -21,6 +21,7 @@ import (
 // connectionFlags are the flags with which a command finds the registry and the source.
 type connectionFlags struct {
 	genesisPath  string
+	chainName    string
 	registryURLs []string
 	gatewayURLs  []string
 	sourceURLs   []string
@@ -28,7 +29,8 @@ type connectionFlags struct {
 
 func (f *connectionFlags) bindFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
-	flags.StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file` (BCR_GENESIS)")
+	flags.StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file`, or the chains.json of several chains (BCR_GENESIS)")
+	flags.StringVar(&f.chainName, "chain", "", "`name` or id of one chain of a chains.json (BCR_CHAIN, for a command that needs one)")
 	f.bindRegistry(command)
 }
 
@@ -48,17 +50,6 @@ func getEnvList(name string) []string {
 	return strings.Fields(strings.ReplaceAll(os.Getenv(name), ",", " "))
 }
 
-func (f *connectionFlags) loadGenesis() (*genesis.Genesis, error) {
-	if f.genesisPath == "" {
-		return nil, errors.New("set --genesis or BCR_GENESIS to the registry's genesis file")
-	}
-	loaded, err := genesis.Load(f.genesisPath)
-	if err != nil {
-		return nil, fmt.Errorf("--genesis (BCR_GENESIS) must name the registry's genesis.json: %w", err)
-	}
-	return loaded, nil
-}
-
 func (f *connectionFlags) getClientConfig() (client.Config, error) {
 	config := client.Config{ReplicaURLs: f.registryURLs, GatewayURLs: f.gatewayURLs}
 	for _, url := range f.registryURLs {
@@ -66,16 +57,16 @@ func (f *connectionFlags) getClientConfig() (client.Config, error) {
 			return config, fmt.Errorf("--registry (BCR_REGISTRY): %w", err)
 		}
 	}
-	if f.genesisPath == "" {
+	if f.genesisPath == "" && f.chainName == "" {
 		return config, nil
 	}
-	loaded, err := f.loadGenesis()
+	chain, err := f.loadChain()
 	if err != nil {
 		return config, err
 	}
-	config.CACertificate, config.RegistryID = loaded.CACertificate, loaded.RegistryID
+	config.CACertificate, config.RegistryID = chain.Genesis.CACertificate, chain.Genesis.RegistryID
 	if len(config.ReplicaURLs) == 0 {
-		config.ReplicaURLs = loaded.ListClientURLs()
+		config.ReplicaURLs = chain.ListClientURLs()
 	}
 	return config, nil
 }
