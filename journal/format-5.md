@@ -18,7 +18,7 @@ earlier layouts on its hot path. So all of them share one new version of the rul
 | The claim id | Recomputed by apply; carried | Carried. Its Keccak hashes would be a large part of apply's 6 µs. |
 | A pack in the archive | A flag; the commit index at which the archive's URL was set | The index. With a flag, an operator who changed the URL between the upload and the seal would lose the pack. |
 | "Archived and verified" | A record for each pack; the end of a prefix | The end of a prefix. Packs are numbered in seal order, so it is one number in the settings. |
-| Kinds of members | In the positions; a file of their own | A file of their own, opaque to apply. Nothing writes it yet: the proven set turned out to read few bodies. |
+| Kinds of members | In the positions; a file of their own; none | None. The file was built and deleted before anything wrote it. The proven set has the kinds of the claims that it has merged, and merges any other when a query needs them. Claims of earlier rules need that path anyway, and a byte for each member would add a sixth to the log. |
 
 | Bytes | Rules 4 | Rules 5 |
 |---|---|---|

@@ -216,8 +216,3 @@ func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(seq
 func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
 	return r.getClaimValue(claimlog.Positions, sequence)
 }
-
-// GetMemberKinds returns the Seal.MemberKinds of the claim with sequence, or nil if a rules version below 5 sealed it.
-func (r *reader) GetMemberKinds(sequence Sequence) ([]byte, error) {
-	return r.getClaimValue(claimlog.MemberKinds, sequence)
-}

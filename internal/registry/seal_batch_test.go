@@ -39,7 +39,7 @@ func TestBatchDecidesEachSealByItself(t *testing.T) {
 	unfunded := state.NewClaim(0, 9)
 	unfunded.Account = watcher
 	first, second, outsidePack := buildPackedSeal(state, 1), buildPackedSeal(state, 900), buildPackedSeal(state, 901)
-	second.Signature, second.MemberKinds = claim.Signature{7}, []byte{1, 2}
+	second.Signature = claim.Signature{7}
 	seals := []*registry.Seal{state.BuildSeal(state.NewClaim(0, 9)), state.BuildSeal(unfunded), first, first, outsidePack, second}
 	result := state.MustApply(registry.EncodeSealBatch(newPackReference(), seals))
 
@@ -55,9 +55,6 @@ func TestBatchDecidesEachSealByItself(t *testing.T) {
 	body, err := state.View().GetBody(3)
 	require.NoError(t, err)
 	require.Equal(t, registry.Body{ClaimID: second.ID, MembersRoot: second.Claim.MembersRoot, MemberCount: 2, Pack: pack, Offset: 900, Size: 100}, body)
-	kinds, err := state.View().GetMemberKinds(3)
-	require.NoError(t, err)
-	require.Equal(t, second.MemberKinds, kinds)
 	require.Equal(t, second.Signature.Hex(), state.GetClaim(second.ID).GetSignature())
 	require.Equal(t, borrower, common.HexToAddress(state.GetClaim(second.ID).GetClaim().GetScope().GetSubject()))
 }

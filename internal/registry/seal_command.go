@@ -21,8 +21,6 @@ type Seal struct {
 	Claim     *claim.Claim
 	Signature claim.Signature
 	Members   claim.VerifiedMembers
-	// MemberKinds is stored as it is, for View.GetMemberKinds.
-	MemberKinds []byte
 	// Checkpoint is the committed checkpoint under which the members were verified.
 	Checkpoint ledger.Checkpoint
 	// ThroughTimestamp is the timestamp of the block at Claim.ThroughHeight.
@@ -117,7 +115,7 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 		}
 		message := &registrypb.Seal{
 			Claim: buildRecord(seal), ContextIndex: uint32(contextIndex), IsAllWallet: seal.Claim.IsAllWallet(),
-			Positions: seal.Members.Positions, MemberKinds: seal.MemberKinds, Events: seal.packEvents(),
+			Positions: seal.Members.Positions, Events: seal.packEvents(),
 			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence),
 		}
 		message.Claim.Signature, message.Claim.BodyOffset, message.Claim.BodySize = seal.Signature[:], seal.BodyOffset, seal.BodySize

@@ -184,7 +184,7 @@ func (b *stateBuilder) addLoggedPair(kind claimlog.Kind, key, value []byte) erro
 // finishLogs extends the logs that every seal appends to through the last claim, syncs all, and adds their extents.
 func (b *stateBuilder) finishLogs() error {
 	claimCount := uint64(b.counters.LastSequence)
-	for _, kind := range []claimlog.Kind{claimlog.MemberKinds, claimlog.Positions, claimlog.WalletNodes} {
+	for _, kind := range []claimlog.Kind{claimlog.Positions, claimlog.WalletNodes} {
 		if last := b.extents[kind].Last; last != 0 && last < claimCount {
 			if err := b.database.claims.AppendValue(&b.extents, kind, claimCount, nil); err != nil {
 				return err

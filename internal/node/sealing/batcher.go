@@ -34,7 +34,7 @@ type Batcher[Item any] struct {
 // Add queues the item of candidate.
 func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
 	members := &candidate.Members
-	byteCount := packcodec.EntryHeaderBytes + len(members.Body) + len(members.Positions) + len(candidate.MemberKinds) +
+	byteCount := packcodec.EntryHeaderBytes + len(members.Body) + len(members.Positions) +
 		len(members.LastMatches)*ledger.MaxPackedEventSize + len(candidate.Claim.Filter.Encode())
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -56,7 +56,7 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 			}
 		}
 		if members := &candidate.Members; candidate.IsProposable() { // No check needs the rest.
-			message.Signature, message.Members.Positions, message.Members.MemberKinds = candidate.Signature[:], members.Positions, candidate.MemberKinds
+			message.Signature, message.Members.Positions = candidate.Signature[:], members.Positions
 			message.Members.BodyOffset, message.Members.BodySize = candidate.BodyOffset, candidate.BodySize
 			for i := range members.LastMatches {
 				message.Members.LastMatches = members.LastMatches[i].AppendPacked(message.Members.LastMatches)
@@ -141,7 +141,7 @@ func decodeCandidate(message *sealingpb.Candidate, filters []*claim.Filter, chec
 	}
 	candidate.Checkpoint, candidate.ThroughTimestamp = checkpoints[members.GetCheckpointIndex()], members.GetThroughTimestamp()
 	candidate.PrecedingTimestamp, candidate.MembersSize = members.GetPrecedingTimestamp(), int(members.GetMembersSize())
-	candidate.BodyOffset, candidate.BodySize, candidate.MemberKinds = members.GetBodyOffset(), members.GetBodySize(), members.GetMemberKinds()
+	candidate.BodyOffset, candidate.BodySize = members.GetBodyOffset(), members.GetBodySize()
 	copy(candidate.Signature[:], message.GetSignature())
 	candidate.Members = claim.VerifiedMembers{Body: members.GetBody(), Positions: members.GetPositions()}
 	var matchesErr, bodyErr error

@@ -30,7 +30,6 @@ const (
 	Records
 	// Packs has a registrypb.Pack for every pack.
 	Packs
-	MemberKinds
 	// Positions has a claim.Positions.
 	Positions
 	// WalletNodes has the nodes of package walletrecord.
@@ -42,7 +41,7 @@ const (
 var kinds = [KindCount]struct {
 	name        string
 	bufferShare int
-}{{"inline-bodies", 1}, {"claims", 20}, {"packs", 1}, {"member-kinds", 2}, {"positions", 24}, {"wallet-nodes", 16}}
+}{{"inline-bodies", 1}, {"claims", 20}, {"packs", 1}, {"positions", 24}, {"wallet-nodes", 18}}
 
 // Extent says that a log has values for the numbers after Base and through Last. Every other number has an empty value.
 type Extent struct{ Base, Last uint64 }

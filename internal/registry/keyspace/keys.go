@@ -35,7 +35,6 @@ const (
 	PackTable        Table = 'j'                     // pack number -> Pack
 	CheckpointTable  Table = 'k'                     // attestor epoch, height -> see package checkpointtable
 	EvidenceTable    Table = 'l'                     // sequence, height, log index -> ()
-	MemberKindsTable Table = 'm'                     // sequence -> Seal.MemberKinds
 	SeriesClaimTable Table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
 	BackfillTable    Table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
 	PositionsTable   Table = 'p'                     // sequence -> claim.Positions
@@ -59,7 +58,7 @@ const TableCount = int(AddressChangeTable) + 1
 // LoggedTables has the table of each log. They ascend.
 var LoggedTables = [claimlog.KindCount]Table{
 	claimlog.InlineBodies: InlineBodyTable, claimlog.Records: ClaimTable, claimlog.Packs: PackTable,
-	claimlog.MemberKinds: MemberKindsTable, claimlog.Positions: PositionsTable, claimlog.WalletNodes: WalletNodeTable,
+	claimlog.Positions: PositionsTable, claimlog.WalletNodes: WalletNodeTable,
 }
 
 // WalletSection follows the address in a key of WalletTable.

@@ -738,7 +738,6 @@ type Seal struct {
 	IsSubjectAccount bool   `protobuf:"varint,3,opt,name=is_subject_account,json=isSubjectAccount,proto3" json:"is_subject_account,omitempty"`
 	IsAllWallet      bool   `protobuf:"varint,4,opt,name=is_all_wallet,json=isAllWallet,proto3" json:"is_all_wallet,omitempty"`
 	Positions        []byte `protobuf:"bytes,5,opt,name=positions,proto3" json:"positions,omitempty"`
-	MemberKinds      []byte `protobuf:"bytes,6,opt,name=member_kinds,json=memberKinds,proto3" json:"member_kinds,omitempty"`
 	// Packed events: the last matches of a claim with a subject, or every member of an all-wallet claim.
 	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	// A commit index at which the claim id had no stored result.
@@ -810,13 +809,6 @@ func (x *Seal) GetIsAllWallet() bool {
 func (x *Seal) GetPositions() []byte {
 	if x != nil {
 		return x.Positions
-	}
-	return nil
-}
-
-func (x *Seal) GetMemberKinds() []byte {
-	if x != nil {
-		return x.MemberKinds
 	}
 	return nil
 }
@@ -1521,14 +1513,13 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x10keep_until_index\x18\x03 \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12/\n" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12#\n" +
-	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xe9\x02\n" +
+	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xc6\x02\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12#\n" +
 	"\rcontext_index\x18\x02 \x01(\rR\fcontextIndex\x12,\n" +
 	"\x12is_subject_account\x18\x03 \x01(\bR\x10isSubjectAccount\x12\"\n" +
 	"\ris_all_wallet\x18\x04 \x01(\bR\visAllWallet\x12\x1c\n" +
-	"\tpositions\x18\x05 \x01(\fR\tpositions\x12!\n" +
-	"\fmember_kinds\x18\x06 \x01(\fR\vmemberKinds\x12\x16\n" +
+	"\tpositions\x18\x05 \x01(\fR\tpositions\x12\x16\n" +
 	"\x06events\x18\a \x03(\fR\x06events\x12&\n" +
 	"\x0fabsent_at_index\x18\b \x01(\x04R\rabsentAtIndex\x122\n" +
 	"\x15first_unseen_sequence\x18\t \x01(\x04R\x13firstUnseenSequence\"\xe2\x04\n" +

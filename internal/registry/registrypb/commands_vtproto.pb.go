@@ -267,13 +267,6 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3a
 		}
 	}
-	if len(m.MemberKinds) > 0 {
-		i -= len(m.MemberKinds)
-		copy(dAtA[i:], m.MemberKinds)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MemberKinds)))
-		i--
-		dAtA[i] = 0x32
-	}
 	if len(m.Positions) > 0 {
 		i -= len(m.Positions)
 		copy(dAtA[i:], m.Positions)
@@ -481,10 +474,6 @@ func (m *Seal) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.Positions)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.MemberKinds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1254,37 +1243,6 @@ func (m *Seal) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Positions = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MemberKinds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MemberKinds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {

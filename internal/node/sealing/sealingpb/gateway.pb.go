@@ -477,7 +477,6 @@ type VerifiedMembers struct {
 	MembersSize        uint32 `protobuf:"varint,7,opt,name=members_size,json=membersSize,proto3" json:"members_size,omitempty"`
 	BodyOffset         uint32 `protobuf:"varint,8,opt,name=body_offset,json=bodyOffset,proto3" json:"body_offset,omitempty"`
 	BodySize           uint32 `protobuf:"varint,9,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
-	MemberKinds        []byte `protobuf:"bytes,10,opt,name=member_kinds,json=memberKinds,proto3" json:"member_kinds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -573,13 +572,6 @@ func (x *VerifiedMembers) GetBodySize() uint32 {
 		return x.BodySize
 	}
 	return 0
-}
-
-func (x *VerifiedMembers) GetMemberKinds() []byte {
-	if x != nil {
-		return x.MemberKinds
-	}
-	return nil
 }
 
 // OutcomeBatch has one outcome for each candidate, in their order.
@@ -760,7 +752,7 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\x17required_attestor_epoch\x18\x04 \x01(\x04R\x15requiredAttestorEpoch\x12B\n" +
 	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\x122\n" +
 	"\x15first_unseen_sequence\x18\x06 \x01(\x04R\x13firstUnseenSequence\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"\xf3\x02\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\xd0\x02\n" +
 	"\x0fVerifiedMembers\x12)\n" +
 	"\x10checkpoint_index\x18\x01 \x01(\rR\x0fcheckpointIndex\x12+\n" +
 	"\x11through_timestamp\x18\x02 \x01(\x04R\x10throughTimestamp\x12\x12\n" +
@@ -771,9 +763,7 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\fmembers_size\x18\a \x01(\rR\vmembersSize\x12\x1f\n" +
 	"\vbody_offset\x18\b \x01(\rR\n" +
 	"bodyOffset\x12\x1b\n" +
-	"\tbody_size\x18\t \x01(\rR\bbodySize\x12!\n" +
-	"\fmember_kinds\x18\n" +
-	" \x01(\fR\vmemberKinds\"\x8e\x01\n" +
+	"\tbody_size\x18\t \x01(\rR\bbodySize\"\x8e\x01\n" +
 	"\fOutcomeBatch\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .bcr.internal.sealing.v1.OutcomeR\boutcomes\x12@\n" +
 	"\tplacement\x18\x02 \x01(\v2\".bcr.internal.sealing.v1.PlacementR\tplacement\"\xb5\x01\n" +

@@ -270,13 +270,6 @@ func (m *VerifiedMembers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.MemberKinds) > 0 {
-		i -= len(m.MemberKinds)
-		copy(dAtA[i:], m.MemberKinds)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MemberKinds)))
-		i--
-		dAtA[i] = 0x52
-	}
 	if m.BodySize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BodySize))
 		i--
@@ -465,10 +458,6 @@ func (m *VerifiedMembers) SizeVT() (n int) {
 	}
 	if m.BodySize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BodySize))
-	}
-	l = len(m.MemberKinds)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1358,37 +1347,6 @@ func (m *VerifiedMembers) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MemberKinds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MemberKinds = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
