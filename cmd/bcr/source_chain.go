@@ -90,6 +90,7 @@ func (f *chainFlags) bindFlags(command *cobra.Command) {
 func newShapeFlags(config *simulated.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulated chain: seed of its blocks")
+	flags.Uint64Var(&config.ChainID, "imitated-chain-id", config.ChainID, "simulated chain: `id` of the chain that it imitates (default: Ethereum mainnet)")
 	flags.Uint64Var(&config.BlockCount, "blocks", config.BlockCount, "simulated chain: `number` of initial blocks, in place of the preset's")
 	flags.Float64Var(&config.EventsPerBlock, "events-per-block", config.EventsPerBlock, "simulated chain: mean `number` of events in a block")
 	flags.IntVar(&config.WalletCount, "wallets", config.WalletCount, "simulated chain: `number` of wallets")
@@ -112,7 +113,7 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 		return nil, err
 	}
 	if !isEVM && f.chainID != 0 {
-		return nil, errors.New("--chain-id needs --rpc-url: a simulated chain has the id of Ethereum mainnet")
+		return nil, errors.New("--chain-id needs --rpc-url: a simulated chain has the id of Ethereum mainnet, or of --imitated-chain-id")
 	}
 	if err := source.EnsureInitialized(config.DataDirectory, source.InitOptions{FirstHeight: f.firstHeight, ChainID: f.chainID}); err != nil {
 		return nil, err
@@ -126,8 +127,10 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 			return openEVMChain(ctx, config.DataDirectory, identity, rpcURL)
 		case identity.FirstHeight != 0:
 			return nil, fmt.Errorf("a source that starts at height %d needs --rpc-url or bcr source import", identity.FirstHeight)
-		case identity.ChainID > ledger.MainnetChainID, identity.ChainID != 0 && !hasSimulatedChain(config.DataDirectory):
-			return nil, fmt.Errorf("a source of chain %d needs --rpc-url or bcr source import", identity.ChainID)
+		case identity.ChainID != 0:
+			if err := checkImitatedChain(config.DataDirectory, identity.ChainID); err != nil {
+				return nil, err
+			}
 		}
 		return f.openSimulatedChain(config, nextHeight)
 	}
@@ -137,6 +140,15 @@ func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*sou
 func hasSimulatedChain(dataDirectory string) bool {
 	_, err := simulated.Load(dataDirectory)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// checkImitatedChain returns an error unless dataDirectory has a simulated chain with the id chainID.
+func checkImitatedChain(dataDirectory string, chainID uint64) error {
+	chain, err := simulated.Load(dataDirectory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && chain.GetImitatedChainID() != chainID {
+		return fmt.Errorf("a source of chain %d needs --rpc-url or bcr source import", chainID)
+	}
+	return err
 }
 
 func openEVMChain(ctx context.Context, dataDirectory string, identity ledger.Source, rpcURL string) (_ source.Chain, err error) {

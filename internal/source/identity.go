@@ -7,13 +7,16 @@ import (
 	"github.com/wuyan-lending/bcr/policy"
 )
 
-// chainIdentifier is a Chain of real blocks. Any other Chain imitates Ethereum mainnet.
+// chainIdentifier is a Chain of real blocks. Any other Chain imitates Ethereum mainnet, unless it is a chainImitator.
 type chainIdentifier interface {
 	// IdentifyChain returns the chain's id, or 0 if it is not known yet.
 	IdentifyChain() (uint64, error)
 	// CheckHeadReadable returns an error if Sync cannot know the chain's finalized head.
 	CheckHeadReadable() error
 }
+
+// chainImitator is a simulated Chain.
+type chainImitator interface{ GetImitatedChainID() uint64 }
 
 func (s *Source) checkHeadReadable() error {
 	if chain, isReal := s.Chain.(chainIdentifier); isReal {
@@ -35,7 +38,9 @@ func (s *Source) resolveChainID() error {
 		return nil
 	}
 	descriptor := s.descriptor
-	if chain, isReal := s.Chain.(chainIdentifier); !isReal {
+	if imitator, isSimulated := s.Chain.(chainImitator); isSimulated {
+		descriptor.Source.ChainID = imitator.GetImitatedChainID()
+	} else if chain, isReal := s.Chain.(chainIdentifier); !isReal {
 		descriptor.Source.ChainID = ledger.MainnetChainID
 	} else if descriptor.Source.ChainID == 0 {
 		var err error

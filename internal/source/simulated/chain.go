@@ -31,6 +31,7 @@ const (
 type Chain struct {
 	config                Config
 	mixedSeed             uint64
+	kinds                 kindTables
 	wallets, contracts    *zipf
 	liquidatedWalletCount int
 	// liquidationShare is the fraction of transactions that are liquidations.
@@ -51,6 +52,9 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 		liquidatedWalletCount: int(config.LiquidatedWalletShare * float64(config.WalletCount)),
 		extraEventsByHeight:   make(map[uint64][]ExtraEvent),
 	}
+	if chain.kinds = kindTablesByChain[config.ChainID]; chain.kinds.transactions == nil {
+		chain.kinds = kindTablesByChain[ledger.MainnetChainID]
+	}
 	transactionCount := max(1, float64(config.BlockCount)*config.EventsPerBlock/meanEventsPerTransaction)
 	chain.liquidationShare = min(maxLiquidationShare, liquidationsPerWallet*float64(chain.liquidatedWalletCount)/transactionCount)
 	extraCount := 0
@@ -69,6 +73,9 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 
 // Config returns the chain's configuration.
 func (c *Chain) Config() Config { return c.config }
+
+// GetImitatedChainID returns the EIP-155 id that the chain's source reports.
+func (c *Chain) GetImitatedChainID() uint64 { return max(c.config.ChainID, ledger.MainnetChainID) }
 
 // Wallet returns the wallet of a rank. Rank 0 is the busiest, and a rank from Config.WalletCount has no events.
 func (c *Chain) Wallet(rank int) (address common.Address) {

@@ -130,7 +130,7 @@ func TestBusiestWalletsHaveLongSparseHistories(t *testing.T) {
 func TestEveryBuiltinPolicyFindsLiquidations(t *testing.T) {
 	var marketEvents []ledger.Event
 	isMarket := make(map[common.Address]bool)
-	for _, lender := range lendingMarkets {
+	for _, lender := range lendingMarkets[ledger.MainnetChainID] {
 		isMarket[lender.address] = true
 	}
 	scanSmallChain(t, sampleBlockCount, func(block *ledger.Block) {
@@ -180,5 +180,28 @@ func TestNewRejectsInvalidShape(t *testing.T) {
 		edit(&config)
 		_, err := New(config, nil)
 		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestImitatedRollupHasLiquidationsOfItsOwnPolicy(t *testing.T) {
+	for _, rollup := range []policy.Chain{policy.OPMainnet, policy.Base, policy.Arbitrum} {
+		config, err := GetPreset(DefaultPreset)
+		require.NoError(t, err)
+		config.ChainID = uint64(rollup)
+		chain, err := New(config, nil)
+		require.NoError(t, err)
+		builtin, err := rollup.GetBuiltin(policy.NeverLiquidated)
+		require.NoError(t, err)
+		emitters := map[common.Address]bool{}
+		for height := range uint64(500) {
+			for _, event := range readBlock(t, chain, height).Events {
+				for _, match := range claim.AppendMatches(nil, &event) {
+					if builtin.Filter.Matches(&event, &match.Subject) {
+						emitters[event.Contract] = true
+					}
+				}
+			}
+		}
+		require.Len(t, emitters, len(lendingMarkets[config.ChainID]), "chain %d", rollup)
 	}
 }

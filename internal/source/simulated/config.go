@@ -17,6 +17,8 @@ const (
 // source that is restored from an old disk computes the blocks that it attested before.
 type Config struct {
 	Seed uint64 `json:"seed"`
+	// ChainID is the EIP-155 id of the imitated chain, and selects its lending markets. 0 means Ethereum mainnet.
+	ChainID uint64 `json:"chain_id,omitempty"`
 	// BlockCount is the number of blocks that exist when the chain is created.
 	BlockCount uint64 `json:"block_count"`
 	// EventsPerBlock is the mean number of events in a block.

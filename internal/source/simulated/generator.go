@@ -72,14 +72,14 @@ func (g *generator) fillEvents(events []ledger.Event, position ledger.Position, 
 }
 
 func (g *generator) drawTransaction() {
-	g.kind = transactionTable[g.random.drawBelow(len(transactionTable))]
+	g.kind = g.chain.kinds.transactions[g.random.drawBelow(len(g.chain.kinds.transactions))]
 	g.senderRank = g.chain.wallets.drawRank(&g.random)
 	g.counterpartyRank = g.chain.wallets.drawRank(&g.random)
 	g.contractRank = g.chain.contracts.drawRank(&g.random)
 	g.routerRank = g.chain.contracts.drawRank(&g.random) % routerCount
 	switch {
 	case g.random.drawFraction() < g.chain.liquidationShare:
-		g.kind = liquidationTable[g.random.drawBelow(len(liquidationTable))]
+		g.kind = g.chain.kinds.liquidations[g.random.drawBelow(len(g.chain.kinds.liquidations))]
 		// The liquidated wallets are evenly spaced over the ranks.
 		ordinal := 1 + g.random.drawBelow(g.chain.liquidatedWalletCount)
 		g.counterpartyRank = ordinal*g.chain.config.WalletCount/g.chain.liquidatedWalletCount - 1

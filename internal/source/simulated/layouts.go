@@ -130,7 +130,16 @@ func expandKinds(kinds []transactionKind) []*transactionKind {
 	return table
 }
 
-var (
-	transactionTable = expandKinds(slices.Concat(ordinaryKinds, listLoanKinds()))
-	liquidationTable = expandKinds(listLiquidationKinds())
-)
+// kindTables holds the tables from which a chain draws its transactions.
+type kindTables struct{ transactions, liquidations []*transactionKind }
+
+// kindTablesByChain has the tables of each chain id of lendingMarkets.
+var kindTablesByChain = buildKindTables()
+
+func buildKindTables() map[uint64]kindTables {
+	tables := map[uint64]kindTables{}
+	for chainID, markets := range lendingMarkets {
+		tables[chainID] = kindTables{expandKinds(slices.Concat(ordinaryKinds, listLoanKinds(markets))), expandKinds(listLiquidationKinds(markets))}
+	}
+	return tables
+}

@@ -61,26 +61,45 @@ var (
 	}
 )
 
-// lendingMarkets is independent of package policy: a policy gains markets, but an attested block must never
-// change.
-var lendingMarkets = []struct {
+type lendingMarket struct {
 	protocol lendingProtocol
 	address  common.Address
 	weight   int
-}{
-	{aaveV2, common.HexToAddress("0x7d2768dE32b0b80b7a3454c06BdAc94A69DDc7A9"), 2},
-	{aaveV3, common.HexToAddress("0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2"), 4},
-	{aaveV3, common.HexToAddress("0xC13e21B648A5Ee794902342038FF3aDAB66BE987"), 1}, // Spark
-	{aaveV4, common.HexToAddress("0x94e7A5dCbE816e498b89aB752661904E2F56c485"), 1},
-	{compoundV2, common.HexToAddress("0x39AA39c021dfbaE8faC545936693aC917d5E7563"), 1},
-	{compoundV2, common.HexToAddress("0x5d3a536E4D6DbD6114cc1Ead35777bAB948E3643"), 1},
-	{compoundV3, common.HexToAddress("0xc3d688B66703497DAA19211EEdff47f25384cdc3"), 1},
-	{morphoBlue, common.HexToAddress("0xBBBBBbbBBb9cC5e90e3b3Af64bdAF62C37EEFFCb"), 1},
 }
 
-func listLoanKinds() []transactionKind {
+// lendingMarkets lists the markets by chain id. Any other chain has those of Ethereum mainnet. It is independent of package
+// policy: a policy gains markets, but an attested block must never change.
+var lendingMarkets = map[uint64][]lendingMarket{
+	1: {
+		{aaveV2, common.HexToAddress("0x7d2768dE32b0b80b7a3454c06BdAc94A69DDc7A9"), 2},
+		{aaveV3, common.HexToAddress("0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2"), 4},
+		{aaveV3, common.HexToAddress("0xC13e21B648A5Ee794902342038FF3aDAB66BE987"), 1}, // Spark
+		{aaveV4, common.HexToAddress("0x94e7A5dCbE816e498b89aB752661904E2F56c485"), 1},
+		{compoundV2, common.HexToAddress("0x39AA39c021dfbaE8faC545936693aC917d5E7563"), 1},
+		{compoundV2, common.HexToAddress("0x5d3a536E4D6DbD6114cc1Ead35777bAB948E3643"), 1},
+		{compoundV3, common.HexToAddress("0xc3d688B66703497DAA19211EEdff47f25384cdc3"), 1},
+		{morphoBlue, common.HexToAddress("0xBBBBBbbBBb9cC5e90e3b3Af64bdAF62C37EEFFCb"), 1},
+	},
+	10: {
+		{aaveV3, common.HexToAddress("0x794a61358D6845594F94dc1DB02A252b5b4814aD"), 8},
+		{compoundV3, common.HexToAddress("0x2e44e174f7D53F0212823acC11C01A11d58c5bCB"), 2},
+		{morphoBlue, common.HexToAddress("0xce95AfbB8EA029495c66020883F87aaE8864AF92"), 2},
+	},
+	8453: {
+		{aaveV3, common.HexToAddress("0xA238Dd80C259a72e81d7e4664a9801593F98d1c5"), 8},
+		{compoundV3, common.HexToAddress("0xb125E6687d4313864e53df431d5425969c15Eb2F"), 2},
+		{morphoBlue, common.HexToAddress("0xBBBBBbbBBb9cC5e90e3b3Af64bdAF62C37EEFFCb"), 2},
+	},
+	42161: {
+		{aaveV3, common.HexToAddress("0x794a61358D6845594F94dc1DB02A252b5b4814aD"), 8},
+		{compoundV3, common.HexToAddress("0x9c4ec768c28520B50860ea7a15bd7213a9fF58bf"), 2},
+		{morphoBlue, common.HexToAddress("0x6c247b1F6182318877311737BaC0844bAa518F5e"), 2},
+	},
+}
+
+func listLoanKinds(markets []lendingMarket) []transactionKind {
 	var kinds []transactionKind
-	for _, lender := range lendingMarkets {
+	for _, lender := range markets {
 		borrow := []layout{newTransfer(token, market, sender), lender.protocol.borrow}
 		repay := []layout{newTransfer(token, sender, market), lender.protocol.repay}
 		kinds = append(kinds,
@@ -90,10 +109,10 @@ func listLoanKinds() []transactionKind {
 	return kinds
 }
 
-func listLiquidationKinds() []transactionKind {
+func listLiquidationKinds(markets []lendingMarket) []transactionKind {
 	var kinds []transactionKind
 	transfers := []layout{newTransfer(token, sender, market), newTransfer(wrappedEther, market, sender)}
-	for _, lender := range lendingMarkets {
+	for _, lender := range markets {
 		events := slices.Concat(transfers, lender.protocol.liquidation)
 		kinds = append(kinds, transactionKind{weight: lender.weight, market: lender.address, events: events})
 	}
