@@ -1,9 +1,7 @@
 package registry
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -26,8 +24,8 @@ func (r *reader) getMatchIndex() matchindex.Index {
 	return matchindex.Index{Tables: &r.tables, IsRevoked: r.settings.isRevoked}
 }
 
-// FindEvent returns the latest proven event of the wallet that matches query at or after firstHeight, or nil. A seal records
-// only its last matches, so with hasRevokedMatch the event may still be one that View.FindUnrevokedMember finds.
+// FindEvent returns the latest indexed event of the wallet that matches query at or after firstHeight, or nil. A seal indexes
+// only its last matches, so with hasRevokedMatch a later event may be among the other members. Package provenset finds those.
 func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
 	if row, err := w.loadRow(); err != nil || !query.MayMatch(row.TopicFilter) {
 		return nil, false, err
@@ -92,64 +90,4 @@ func (v *View) listMatches(wallet common.Address, query EventQuery, start ledger
 		return nil, err
 	}
 	return v.getMatchIndex().ListMatches(wallet, query, start, throughHeight, maxCount)
-}
-
-// FindUnrevokedMember searches the claims on wallet whose range an unfreeze has partly revoked. It returns a member
-// that is not revoked and matches filter at or after firstHeight, or nil.
-func (v *View) FindUnrevokedMember(
-	wallet common.Address, filter *claim.Filter, firstHeight uint64, loadMembers func(Body) (claim.Members, error),
-) (*ProvenEvent, error) {
-	candidates, err := v.listPartlyRevokedClaims(wallet, firstHeight)
-	if err != nil {
-		return nil, err
-	}
-	type memberSet struct {
-		root          common.Hash
-		attestorEpoch uint64
-	}
-	isSearched := map[memberSet]bool{}
-	for _, candidate := range candidates {
-		body, err := v.GetBody(candidate.sequence)
-		if err != nil {
-			return nil, err
-		}
-		searched := memberSet{body.MembersRoot, candidate.record.GetAttestorEpoch()}
-		if isSearched[searched] {
-			continue
-		}
-		isSearched[searched] = true
-		members, err := loadMembers(body)
-		if err != nil {
-			return nil, err
-		}
-		events, err := members.Decode()
-		if err != nil {
-			return nil, v.database.RecordCorruption("members of claim %d: %v", candidate.sequence, err)
-		}
-		for _, event := range slices.Backward(events) {
-			isRevoked := v.settings.isRevoked(candidate.record.GetAttestorEpoch(), event.Height)
-			if !isRevoked && event.Height >= firstHeight && filter.Matches(&event, &wallet) {
-				return &ProvenEvent{Event: event.Clone(), ClaimID: body.ClaimID}, nil // A member aliases its body.
-			}
-		}
-	}
-	return nil, nil
-}
-
-// listPartlyRevokedClaims returns the claims on wallet that have several members, and both valid and revoked
-// heights from firstHeight on. Their settlements are not loaded.
-func (v *View) listPartlyRevokedClaims(wallet common.Address, firstHeight uint64) (claims []storedClaim, err error) {
-	loader := v.newClaimLoader()
-	defer loader.closeCursors()
-	// VoidLimit is the claim count at the latest unfreeze.
-	err = v.scanAddressClaims(wallet, sequenceRange{1, v.counters.VoidLimit}, false, func(sequence Sequence) (bool, error) {
-		record, err := loader.loadRecord(sequence)
-		epoch := record.GetAttestorEpoch()
-		if bytes.Equal(record.GetSubject(), wallet[:]) && record.GetMemberCount() > 1 &&
-			v.settings.isRevoked(epoch, record.GetThroughHeight()) && !v.settings.isRevoked(epoch, max(record.GetFromHeight(), firstHeight)) {
-			claims = append(claims, storedClaim{sequence: sequence, record: record})
-		}
-		return true, err
-	})
-	return claims, err
 }

@@ -28,6 +28,9 @@ type Query struct {
 	Yield func() error
 	// ReserveMemory, unless nil, is called before Yield with the growth of the query's buffers.
 	ReserveMemory func(byteCount int) error
+
+	// isPartlyRevokedOnly skips the unmerged claims whose last block is not revoked.
+	isPartlyRevokedOnly bool
 }
 
 // ListPositions returns the positions of the events that query selects in view, in ascending order. It loads only the bodies of
@@ -257,13 +260,17 @@ func (s *search) addClaim(outline *registry.ClaimOutline, isSeparate bool) error
 		outline.ThroughHeight < s.bounds.From.Height || outline.FromHeight > s.bounds.GetThroughHeight() {
 		return err
 	}
+	isRevoked := func(height uint64) bool { return s.view.IsBlockRevoked(outline.UnfreezeEpoch, height) }
+	if isRevoked(max(outline.FromHeight, s.bounds.From.Height)) || s.isPartlyRevokedOnly && (outline.MemberCount == 1 || !isRevoked(outline.ThroughHeight)) {
+		return nil
+	}
 	shared, err := s.findOverlap(outline.FilterID)
 	if err != nil || shared == noMembers {
 		return err
 	}
 	s.run = s.run[:0]
 	addMember := func(position ledger.Position) {
-		if bound := getBound(position); len(s.run) < s.maxCount && !bound.IsBefore(s.bounds.From) && !s.view.IsBlockRevoked(outline.UnfreezeEpoch, bound.Height) {
+		if bound := getBound(position); len(s.run) < s.maxCount && !bound.IsBefore(s.bounds.From) && !isRevoked(bound.Height) {
 			s.run = append(s.run, entry{bound, outline.Sequence})
 		}
 	}

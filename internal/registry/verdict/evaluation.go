@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -127,22 +128,24 @@ func (e *evaluation) recordWork(unitCount int) error {
 	return e.yield()
 }
 
-// findEvent selects wallet in the reader, and returns a proven event of it that the policy matches, or nil.
+// findEvent selects wallet in the reader, and returns its latest proven event that the policy matches, or nil.
 func (e *evaluation) findEvent(ctx context.Context, wallet common.Address) (*registry.ProvenEvent, error) {
 	if err := e.recordWork(workPerYield / 16); err != nil {
 		return nil, err
 	}
 	e.reader.SelectWallet(wallet)
 	proven, hasRevokedMatch, err := e.reader.FindEvent(e.query, e.policy.FirstHeight)
-	if proven != nil || err != nil || !hasRevokedMatch {
+	if err != nil || !hasRevokedMatch {
 		return proven, err
 	}
-	return e.view.FindUnrevokedMember(wallet, e.policy.Filter, e.policy.FirstHeight, func(body registry.Body) (claim.Members, error) {
-		if err := e.yield(); err != nil {
-			return nil, err
-		}
-		return e.loadMembers(ctx, body)
-	})
+	from := claim.Bound{Height: e.policy.FirstHeight}
+	if proven != nil {
+		from = claim.Bound{Height: proven.Event.Height, LogIndex: proven.Event.LogIndex + 1}
+	}
+	query := e.newProvenQuery(ctx, wallet, e.policy.Filter, 0)
+	query.Yield = e.yield
+	uncovered, err := e.proven.FindUncoveredEvent(e.view, *query, from)
+	return cmp.Or(uncovered, proven), err
 }
 
 // loadSpans makes wallet, which is selected in the reader, the subject of searches. No series' stage is below minSeriesStage.

@@ -129,18 +129,3 @@ func TestKnownIssueVerdictAlternatesNearClaimDeadline(t *testing.T) {
 		lender.state.AdvanceClock(stepMs)
 	}
 }
-
-// Expected to fail: after an unfreeze, a verdict names the latest valid event, which is at height 2.
-func TestKnownIssueUnfreezeUncoversAnOlderEvent(t *testing.T) {
-	state := registrytest.New(t)
-	for range 4 {
-		state.AddBlocks(1, liquidation)
-	}
-	state.Seal(state.NewClaim(0, 0))
-	state.Seal(state.NewClaim(0, 3))
-	state.Freeze()
-	state.Unfreeze(2)
-	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 2})
-	require.Equal(t, eventsFound, actual.GetKind())
-	require.Zero(t, actual.GetEvent().GetPosition().GetHeight())
-}

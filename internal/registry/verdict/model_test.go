@@ -330,6 +330,8 @@ func (m *model) checkVerdict(t *rapid.T, wallet common.Address, required *verdic
 		require.True(t, slices.ContainsFunc(matches, func(proof modelProof) bool {
 			return proto.Equal(proof.event.ToProto(), actual.GetEvent()) && proof.seal.ID.Hex() == actual.GetEventClaimId()
 		}))
+		latest := slices.MaxFunc(matches, func(left, right modelProof) int { return left.event.Compare(right.event.Position) })
+		require.Equal(t, latest.event.Height, actual.GetEvent().GetPosition().GetHeight())
 		return
 	}
 	require.Empty(t, matches)

@@ -116,7 +116,7 @@ func TestClaimOverAnotherContractIsNoCoverage(t *testing.T) {
 	require.Equal(t, state.NewFilter(other).ToProto(), actual.GetGaps()[0].GetTerms())
 }
 
-func TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody(t *testing.T) {
+func TestSearchOfPartlyRevokedClaimsLoadsOnlyTheBodyOfItsResult(t *testing.T) {
 	const bodyCount, copyCount = 5, 4
 	state := registrytest.New(t)
 	for range bodyCount {
@@ -138,11 +138,29 @@ func TestSearchOfPartlyRevokedClaimsYieldsBeforeEachDistinctBody(t *testing.T) {
 		return loadInlineMembers(ctx, body)
 	})
 	ctx := verdict.WithYield(t.Context(), func() error { hasYielded = true; return nil })
-	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: bodyCount, TargetHeight: bodyCount}
-	verdicts, err := evaluator.Evaluate(ctx, state.View(), required, time.Now(), registrytest.Borrower)
-	require.NoError(t, err)
-	require.Nil(t, verdicts[0].GetEvent())
-	require.Equal(t, bodyCount, loadCount)
+	for firstHeight, expectedCount := range map[uint64]int{bodyCount: 0, 0: 1} {
+		required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), FirstHeight: firstHeight, TargetHeight: bodyCount}
+		loadCount = 0
+		verdicts, err := evaluator.Evaluate(ctx, state.View(), required, time.Now(), registrytest.Borrower)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount > 0, verdicts[0].GetEvent() != nil)
+		require.Equal(t, expectedCount, loadCount)
+	}
+}
+
+func TestVerdictNamesTheLatestMemberBeforeARevokedLastMatch(t *testing.T) {
+	state := registrytest.New(t)
+	for range 4 {
+		state.AddBlocks(1, liquidation)
+	}
+	state.Seal(state.NewClaim(0, 0))
+	partlyRevoked := state.Seal(state.NewClaim(0, 3))
+	state.Freeze()
+	state.Unfreeze(2)
+	actual := getVerdict(t, state, verdict.Policy{TargetHeight: 2})
+	require.Equal(t, eventsFound, actual.GetKind())
+	require.EqualValues(t, 2, actual.GetEvent().GetPosition().GetHeight())
+	require.Equal(t, partlyRevoked.ID.Hex(), actual.GetEventClaimId())
 }
 
 func TestRevokedLatestEventUncoversAnEarlierOne(t *testing.T) {
