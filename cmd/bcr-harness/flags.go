@@ -33,6 +33,7 @@ func (f *runFlags) bindFlags(command *cobra.Command) {
 	flags.StringVar(&f.options.Directory, "dir", "", "existing `directory` for temporary data; put it on the disk to measure (default: $TMPDIR)")
 	flags.StringVar(&f.options.SourceDirectory, "source-dir", "", "source data `directory` to create or reuse (default: a temporary one)")
 	flags.StringVar(&f.options.AgedDirectory, "aged-dir", "", "`directory` that keeps the retained claims of a workload for later runs on --source-dir")
+	flags.StringVar(&f.options.ArchiveURL, "archive", "", "`URL` of an archive to which packs go under load, instead of the replicas (default: none)")
 	flags.StringArrayVar(&f.options.NodeArgs, "node-arg", nil, "extra `argument` of each replica; repeatable")
 	flags.StringVar(&f.options.ProfileDirectory, "profile-dir", "", "`directory` for CPU profiles of the first third of the load")
 	bindJSONFlag(command, &f.isJSON)

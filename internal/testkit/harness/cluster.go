@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/affinity"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/faults"
@@ -59,6 +60,9 @@ func (h *Harness) openCluster(ctx context.Context, target *cluster, config *work
 	if err == nil {
 		err = target.connectClients()
 	}
+	if err == nil && h.options.ArchiveURL != "" {
+		err = target.setArchive(ctx, h.options.ArchiveURL)
+	}
 	if err == nil {
 		err = target.waitForWatchers(ctx)
 	}
@@ -75,6 +79,17 @@ func (c *cluster) connectClients() error {
 	}
 	if c.Cluster, err = load.Connect(c.replicaURLs, c.sourceURL, c.genesis); err == nil {
 		c.funder, err = client.NewAccount(c.Registry, key), c.UseGateways(c.gatewayURLs)
+	}
+	return err
+}
+
+func (c *cluster) setArchive(ctx context.Context, url string) error {
+	if c.local == nil {
+		return errors.New("the harness cannot set the archive of a running cluster: use bcr cluster set-archive")
+	}
+	token, err := provision.ReadOperatorToken(c.local.Layout.OperatorTokenPath())
+	if err == nil {
+		_, err = c.Registry.NewAdmin(token).SetArchive(ctx, &bcrv1.SetArchiveRequest{Url: url, AllowsEviction: true})
 	}
 	return err
 }
