@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -92,6 +93,21 @@ func (c *Certificate) VerifyBook(required Requirements, verdicts []Verdict) erro
 		return fmt.Errorf("%w: the %d verdicts do not have root %s", ErrProof, len(verdicts), c.BookRoot)
 	}
 	return required.checkAge(verdicts...)
+}
+
+// VerifyVerdicts returns nil only if c is a valid certificate of exactly verdicts, which may be of any kind. It is VerifyBook for
+// a whole book.
+func (c *Certificate) VerifyVerdicts(required Requirements, verdicts []Verdict) error {
+	if c.Verdict == nil {
+		return c.VerifyBook(required, verdicts)
+	}
+	if !slices.Equal(verdicts, []Verdict{*c.Verdict}) {
+		return fmt.Errorf("%w: it signs the verdict %+v, expected %+v", ErrProof, *c.Verdict, verdicts)
+	}
+	if err := c.Verify(required, c.Verdict.Wallet); !errors.Is(err, ErrNotClean) {
+		return err
+	}
+	return nil
 }
 
 func (c *Certificate) verifyStatement(required Requirements, sweptTimestamp uint64) error {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/certificate"
@@ -30,4 +31,10 @@ func ResolveCertified(message *bcrv1.Policy, filter *claim.Filter) (certificate.
 		resolved.MaxHeadAgeMs = cmp.Or(message.GetMaxHeadAgeMs(), uint64(DefaultMaxHeadAge.Milliseconds()))
 	}
 	return resolved, nil
+}
+
+// ToCertified returns the policy that a certificate states for a result of ToProtoAtTime.
+func (p Policy) ToCertified() certificate.Policy {
+	resolved, _ := ResolveCertified(p.ToProtoAtTime(time.Now()), p.Filter) // It fails only without a maximum age.
+	return resolved
 }

@@ -43,23 +43,32 @@ func (c Catalog) Load(nameOrPath string) (Policy, error) {
 	if builtinErr == nil {
 		return policy, nil
 	}
-	file, err := os.Open(nameOrPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Policy{}, fmt.Errorf("%w, and no file has that path", builtinErr)
-	}
-	if err != nil {
-		return Policy{}, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	content, err := readFile(nameOrPath, builtinErr)
 	if err != nil {
 		return Policy{}, err
 	}
 	if policy, err = c.Parse(content); err != nil {
 		return Policy{}, fmt.Errorf("policy %s: %w", nameOrPath, err)
 	}
-	policy.Name = cmp.Or(policy.Name, strings.TrimSuffix(filepath.Base(nameOrPath), filepath.Ext(nameOrPath)))
-	return policy, nil
+	return policy.withDefaultName(nameOrPath), nil
+}
+
+// readFile reads the policy file at path. builtinErr says why path is not a built-in policy's name.
+func readFile(path string, builtinErr error) ([]byte, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w, and no file has that path", builtinErr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxFileSize+1))
+}
+
+func (p Policy) withDefaultName(path string) Policy {
+	p.Name = cmp.Or(p.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return p
 }
 
 // LoadForSource is Load for a source or registry of c.Chain, and refuses a policy of another chain.
@@ -78,28 +87,40 @@ func (c Catalog) Parse(content []byte) (Policy, error) {
 	if err != nil {
 		return Policy{}, err
 	}
+	if chains := removeKey(root, "chains"); chains != nil {
+		return Policy{}, fmt.Errorf("line %d: %w", chains.Line, errPinsChains)
+	}
+	return c.decodePolicy(root)
+}
+
+// decodePolicy returns the policy of mappings. A later one adds to include and exclusions, and replaces the other values.
+func (c Catalog) decodePolicy(mappings ...*yaml.Node) (Policy, error) {
 	var (
 		policy      = Policy{MaxAge: DefaultMaxAge}
-		included    stringList
+		included    []string
 		clauseNodes []yaml.Node
 	)
-	err = decodeMapping(root, map[string]any{
-		"name":         &policy.Name,
-		"description":  &policy.Description,
-		"chain_id":     (*decimal)(&policy.ChainID),
-		"date":         (*date)(&policy.Date),
-		"exclusions":   (*stringList)(&policy.Exclusions),
-		"include":      &included,
-		"clauses":      &clauseNodes,
-		"first_height": (*decimal)(&policy.FirstHeight),
-		"min_bond":     (*decimal)(&policy.MinBond),
-		"min_window":   (*duration)(&policy.MinWindow),
-		"max_age":      (*duration)(&policy.MaxAge),
-		"max_lag":      (*lag)(&policy.MaxLag),
-		"max_head_age": (*positiveDuration)(&policy.MaxHeadAge),
-	})
-	if err != nil {
-		return Policy{}, err
+	for _, mapping := range mappings {
+		var names, exclusions stringList
+		err := decodeMapping(mapping, map[string]any{
+			"name":         &policy.Name,
+			"description":  &policy.Description,
+			"chain_id":     (*decimal)(&policy.ChainID),
+			"date":         (*date)(&policy.Date),
+			"exclusions":   &exclusions,
+			"include":      &names,
+			"clauses":      &clauseNodes,
+			"first_height": (*decimal)(&policy.FirstHeight),
+			"min_bond":     (*decimal)(&policy.MinBond),
+			"min_window":   (*duration)(&policy.MinWindow),
+			"max_age":      (*duration)(&policy.MaxAge),
+			"max_lag":      (*lag)(&policy.MaxLag),
+			"max_head_age": (*positiveDuration)(&policy.MaxHeadAge),
+		})
+		if err != nil {
+			return Policy{}, err
+		}
+		included, policy.Exclusions = append(included, names...), append(policy.Exclusions, exclusions...)
 	}
 	if err := policy.buildFilter(c, included, clauseNodes); err != nil {
 		return Policy{}, err

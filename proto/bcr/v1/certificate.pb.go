@@ -454,6 +454,52 @@ func (x *Certificate) GetSuccessions() []*Succession {
 	return nil
 }
 
+// CombinedCertificate has one certificate for each required chain. Nothing signs the list: a verifier's own requirements say
+// which parts it must have.
+type CombinedCertificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*Certificate         `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CombinedCertificate) Reset() {
+	*x = CombinedCertificate{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CombinedCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CombinedCertificate) ProtoMessage() {}
+
+func (x *CombinedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CombinedCertificate.ProtoReflect.Descriptor instead.
+func (*CombinedCertificate) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CombinedCertificate) GetParts() []*Certificate {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 type CertifyVerdictRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Wallet string                 `protobuf:"bytes,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
@@ -465,7 +511,7 @@ type CertifyVerdictRequest struct {
 
 func (x *CertifyVerdictRequest) Reset() {
 	*x = CertifyVerdictRequest{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[5]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +523,7 @@ func (x *CertifyVerdictRequest) String() string {
 func (*CertifyVerdictRequest) ProtoMessage() {}
 
 func (x *CertifyVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[5]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +536,7 @@ func (x *CertifyVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyVerdictRequest.ProtoReflect.Descriptor instead.
 func (*CertifyVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{5}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CertifyVerdictRequest) GetWallet() string {
@@ -518,7 +564,7 @@ type CertifyVerdictResponse struct {
 
 func (x *CertifyVerdictResponse) Reset() {
 	*x = CertifyVerdictResponse{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[6]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +576,7 @@ func (x *CertifyVerdictResponse) String() string {
 func (*CertifyVerdictResponse) ProtoMessage() {}
 
 func (x *CertifyVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[6]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +589,7 @@ func (x *CertifyVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyVerdictResponse.ProtoReflect.Descriptor instead.
 func (*CertifyVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{6}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CertifyVerdictResponse) GetCommitIndex() uint64 {
@@ -580,7 +626,7 @@ type CertifyBookRequest struct {
 
 func (x *CertifyBookRequest) Reset() {
 	*x = CertifyBookRequest{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[7]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +638,7 @@ func (x *CertifyBookRequest) String() string {
 func (*CertifyBookRequest) ProtoMessage() {}
 
 func (x *CertifyBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[7]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +651,7 @@ func (x *CertifyBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyBookRequest.ProtoReflect.Descriptor instead.
 func (*CertifyBookRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{7}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertifyBookRequest) GetWallets() []string {
@@ -643,7 +689,7 @@ type CertifyBookResponse struct {
 
 func (x *CertifyBookResponse) Reset() {
 	*x = CertifyBookResponse{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +701,7 @@ func (x *CertifyBookResponse) String() string {
 func (*CertifyBookResponse) ProtoMessage() {}
 
 func (x *CertifyBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +714,7 @@ func (x *CertifyBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyBookResponse.ProtoReflect.Descriptor instead.
 func (*CertifyBookResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertifyBookResponse) GetCommitIndex() uint64 {
@@ -709,7 +755,7 @@ type MergeBooksRequest struct {
 
 func (x *MergeBooksRequest) Reset() {
 	*x = MergeBooksRequest{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +767,7 @@ func (x *MergeBooksRequest) String() string {
 func (*MergeBooksRequest) ProtoMessage() {}
 
 func (x *MergeBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +780,7 @@ func (x *MergeBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeBooksRequest.ProtoReflect.Descriptor instead.
 func (*MergeBooksRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MergeBooksRequest) GetBooks() []*Certificate {
@@ -753,7 +799,7 @@ type MergeBooksResponse struct {
 
 func (x *MergeBooksResponse) Reset() {
 	*x = MergeBooksResponse{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +811,7 @@ func (x *MergeBooksResponse) String() string {
 func (*MergeBooksResponse) ProtoMessage() {}
 
 func (x *MergeBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +824,7 @@ func (x *MergeBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeBooksResponse.ProtoReflect.Descriptor instead.
 func (*MergeBooksResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MergeBooksResponse) GetCertificate() *Certificate {
@@ -804,7 +850,7 @@ type CertificateRequirements struct {
 
 func (x *CertificateRequirements) Reset() {
 	*x = CertificateRequirements{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +862,7 @@ func (x *CertificateRequirements) String() string {
 func (*CertificateRequirements) ProtoMessage() {}
 
 func (x *CertificateRequirements) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +875,7 @@ func (x *CertificateRequirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequirements.ProtoReflect.Descriptor instead.
 func (*CertificateRequirements) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CertificateRequirements) GetRegistryId() string {
@@ -881,6 +927,51 @@ func (x *CertificateRequirements) GetMaxAgeSeconds() uint64 {
 	return 0
 }
 
+// CombinedCertificateRequirements is what `bcr certificate requirements` prints for several chains.
+type CombinedCertificateRequirements struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Parts         []*CertificateRequirements `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CombinedCertificateRequirements) Reset() {
+	*x = CombinedCertificateRequirements{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CombinedCertificateRequirements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CombinedCertificateRequirements) ProtoMessage() {}
+
+func (x *CombinedCertificateRequirements) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CombinedCertificateRequirements.ProtoReflect.Descriptor instead.
+func (*CombinedCertificateRequirements) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CombinedCertificateRequirements) GetParts() []*CertificateRequirements {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // CertificateReport is the result of `bcr certificate verify`.
 type CertificateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -900,7 +991,7 @@ type CertificateReport struct {
 
 func (x *CertificateReport) Reset() {
 	*x = CertificateReport{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1003,7 @@ func (x *CertificateReport) String() string {
 func (*CertificateReport) ProtoMessage() {}
 
 func (x *CertificateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1016,7 @@ func (x *CertificateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateReport.ProtoReflect.Descriptor instead.
 func (*CertificateReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CertificateReport) GetVerdict() *CertifiedVerdict {
@@ -977,6 +1068,61 @@ func (x *CertificateReport) GetUndatedCount() uint64 {
 	return 0
 }
 
+// CombinedCertificateReport is the result of `bcr certificate verify` for several chains.
+type CombinedCertificateReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of combined verdicts of each kind, by its name in VerdictKind.
+	VerdictCounts map[string]uint64 `protobuf:"bytes,1,rep,name=verdict_counts,json=verdictCounts,proto3" json:"verdict_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By the chain's name.
+	Parts         map[string]*CertificateReport `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CombinedCertificateReport) Reset() {
+	*x = CombinedCertificateReport{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CombinedCertificateReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CombinedCertificateReport) ProtoMessage() {}
+
+func (x *CombinedCertificateReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CombinedCertificateReport.ProtoReflect.Descriptor instead.
+func (*CombinedCertificateReport) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CombinedCertificateReport) GetVerdictCounts() map[string]uint64 {
+	if x != nil {
+		return x.VerdictCounts
+	}
+	return nil
+}
+
+func (x *CombinedCertificateReport) GetParts() map[string]*CertificateReport {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 var File_bcr_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_certificate_proto_rawDesc = "" +
@@ -1025,7 +1171,9 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"signatures\x18\n" +
 	" \x03(\tR\n" +
 	"signatures\x124\n" +
-	"\vsuccessions\x18\v \x03(\v2\x12.bcr.v1.SuccessionR\vsuccessions\"W\n" +
+	"\vsuccessions\x18\v \x03(\v2\x12.bcr.v1.SuccessionR\vsuccessions\"@\n" +
+	"\x13CombinedCertificate\x12)\n" +
+	"\x05parts\x18\x01 \x03(\v2\x13.bcr.v1.CertificateR\x05parts\"W\n" +
 	"\x15CertifyVerdictRequest\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"\x9d\x01\n" +
@@ -1056,7 +1204,9 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"policyHash\x12,\n" +
 	"\x12min_registry_epoch\x18\x05 \x01(\x04R\x10minRegistryEpoch\x12,\n" +
 	"\x12min_attestor_epoch\x18\x06 \x01(\x04R\x10minAttestorEpoch\x12&\n" +
-	"\x0fmax_age_seconds\x18\a \x01(\x04R\rmaxAgeSeconds\"\xa7\x03\n" +
+	"\x0fmax_age_seconds\x18\a \x01(\x04R\rmaxAgeSeconds\"X\n" +
+	"\x1fCombinedCertificateRequirements\x125\n" +
+	"\x05parts\x18\x01 \x03(\v2\x1f.bcr.v1.CertificateRequirementsR\x05parts\"\xa7\x03\n" +
 	"\x11CertificateReport\x122\n" +
 	"\averdict\x18\x01 \x01(\v2\x18.bcr.v1.CertifiedVerdictR\averdict\x12S\n" +
 	"\x0everdict_counts\x18\x02 \x03(\v2,.bcr.v1.CertificateReport.VerdictCountsEntryR\rverdictCounts\x12%\n" +
@@ -1067,7 +1217,17 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\rundated_count\x18\a \x01(\x04R\fundatedCount\x1a@\n" +
 	"\x12VerdictCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd3\x02\n" +
+	"\x19CombinedCertificateReport\x12[\n" +
+	"\x0everdict_counts\x18\x01 \x03(\v24.bcr.v1.CombinedCertificateReport.VerdictCountsEntryR\rverdictCounts\x12B\n" +
+	"\x05parts\x18\x02 \x03(\v2,.bcr.v1.CombinedCertificateReport.PartsEntryR\x05parts\x1a@\n" +
+	"\x12VerdictCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aS\n" +
+	"\n" +
+	"PartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bcr.v1.CertificateReportR\x05value:\x028\x012\x81\x02\n" +
 	"\x12CertificateService\x12T\n" +
 	"\x0eCertifyVerdict\x12\x1d.bcr.v1.CertifyVerdictRequest\x1a\x1e.bcr.v1.CertifyVerdictResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\vCertifyBook\x12\x1a.bcr.v1.CertifyBookRequest\x1a\x1b.bcr.v1.CertifyBookResponse\"\x03\x90\x02\x01\x12H\n" +
@@ -1086,55 +1246,65 @@ func file_bcr_v1_certificate_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_certificate_proto_rawDescData
 }
 
-var file_bcr_v1_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_bcr_v1_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_bcr_v1_certificate_proto_goTypes = []any{
-	(*CertifiedPolicy)(nil),         // 0: bcr.v1.CertifiedPolicy
-	(*CertifiedVerdict)(nil),        // 1: bcr.v1.CertifiedVerdict
-	(*SignerSet)(nil),               // 2: bcr.v1.SignerSet
-	(*Succession)(nil),              // 3: bcr.v1.Succession
-	(*Certificate)(nil),             // 4: bcr.v1.Certificate
-	(*CertifyVerdictRequest)(nil),   // 5: bcr.v1.CertifyVerdictRequest
-	(*CertifyVerdictResponse)(nil),  // 6: bcr.v1.CertifyVerdictResponse
-	(*CertifyBookRequest)(nil),      // 7: bcr.v1.CertifyBookRequest
-	(*CertifyBookResponse)(nil),     // 8: bcr.v1.CertifyBookResponse
-	(*MergeBooksRequest)(nil),       // 9: bcr.v1.MergeBooksRequest
-	(*MergeBooksResponse)(nil),      // 10: bcr.v1.MergeBooksResponse
-	(*CertificateRequirements)(nil), // 11: bcr.v1.CertificateRequirements
-	(*CertificateReport)(nil),       // 12: bcr.v1.CertificateReport
-	nil,                             // 13: bcr.v1.CertificateReport.VerdictCountsEntry
-	(VerdictKind)(0),                // 14: bcr.v1.VerdictKind
-	(*Policy)(nil),                  // 15: bcr.v1.Policy
-	(*Verdict)(nil),                 // 16: bcr.v1.Verdict
+	(*CertifiedPolicy)(nil),                 // 0: bcr.v1.CertifiedPolicy
+	(*CertifiedVerdict)(nil),                // 1: bcr.v1.CertifiedVerdict
+	(*SignerSet)(nil),                       // 2: bcr.v1.SignerSet
+	(*Succession)(nil),                      // 3: bcr.v1.Succession
+	(*Certificate)(nil),                     // 4: bcr.v1.Certificate
+	(*CombinedCertificate)(nil),             // 5: bcr.v1.CombinedCertificate
+	(*CertifyVerdictRequest)(nil),           // 6: bcr.v1.CertifyVerdictRequest
+	(*CertifyVerdictResponse)(nil),          // 7: bcr.v1.CertifyVerdictResponse
+	(*CertifyBookRequest)(nil),              // 8: bcr.v1.CertifyBookRequest
+	(*CertifyBookResponse)(nil),             // 9: bcr.v1.CertifyBookResponse
+	(*MergeBooksRequest)(nil),               // 10: bcr.v1.MergeBooksRequest
+	(*MergeBooksResponse)(nil),              // 11: bcr.v1.MergeBooksResponse
+	(*CertificateRequirements)(nil),         // 12: bcr.v1.CertificateRequirements
+	(*CombinedCertificateRequirements)(nil), // 13: bcr.v1.CombinedCertificateRequirements
+	(*CertificateReport)(nil),               // 14: bcr.v1.CertificateReport
+	(*CombinedCertificateReport)(nil),       // 15: bcr.v1.CombinedCertificateReport
+	nil,                                     // 16: bcr.v1.CertificateReport.VerdictCountsEntry
+	nil,                                     // 17: bcr.v1.CombinedCertificateReport.VerdictCountsEntry
+	nil,                                     // 18: bcr.v1.CombinedCertificateReport.PartsEntry
+	(VerdictKind)(0),                        // 19: bcr.v1.VerdictKind
+	(*Policy)(nil),                          // 20: bcr.v1.Policy
+	(*Verdict)(nil),                         // 21: bcr.v1.Verdict
 }
 var file_bcr_v1_certificate_proto_depIdxs = []int32{
-	14, // 0: bcr.v1.CertifiedVerdict.kind:type_name -> bcr.v1.VerdictKind
+	19, // 0: bcr.v1.CertifiedVerdict.kind:type_name -> bcr.v1.VerdictKind
 	2,  // 1: bcr.v1.Succession.next_set:type_name -> bcr.v1.SignerSet
 	2,  // 2: bcr.v1.Certificate.signer_set:type_name -> bcr.v1.SignerSet
 	0,  // 3: bcr.v1.Certificate.policy:type_name -> bcr.v1.CertifiedPolicy
 	1,  // 4: bcr.v1.Certificate.verdict:type_name -> bcr.v1.CertifiedVerdict
 	3,  // 5: bcr.v1.Certificate.successions:type_name -> bcr.v1.Succession
-	15, // 6: bcr.v1.CertifyVerdictRequest.policy:type_name -> bcr.v1.Policy
-	16, // 7: bcr.v1.CertifyVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	4,  // 8: bcr.v1.CertifyVerdictResponse.certificate:type_name -> bcr.v1.Certificate
-	15, // 9: bcr.v1.CertifyBookRequest.policy:type_name -> bcr.v1.Policy
-	16, // 10: bcr.v1.CertifyBookResponse.verdicts:type_name -> bcr.v1.Verdict
-	4,  // 11: bcr.v1.CertifyBookResponse.certificate:type_name -> bcr.v1.Certificate
-	4,  // 12: bcr.v1.MergeBooksRequest.books:type_name -> bcr.v1.Certificate
-	4,  // 13: bcr.v1.MergeBooksResponse.certificate:type_name -> bcr.v1.Certificate
-	2,  // 14: bcr.v1.CertificateRequirements.signer_set:type_name -> bcr.v1.SignerSet
-	1,  // 15: bcr.v1.CertificateReport.verdict:type_name -> bcr.v1.CertifiedVerdict
-	13, // 16: bcr.v1.CertificateReport.verdict_counts:type_name -> bcr.v1.CertificateReport.VerdictCountsEntry
-	5,  // 17: bcr.v1.CertificateService.CertifyVerdict:input_type -> bcr.v1.CertifyVerdictRequest
-	7,  // 18: bcr.v1.CertificateService.CertifyBook:input_type -> bcr.v1.CertifyBookRequest
-	9,  // 19: bcr.v1.CertificateService.MergeBooks:input_type -> bcr.v1.MergeBooksRequest
-	6,  // 20: bcr.v1.CertificateService.CertifyVerdict:output_type -> bcr.v1.CertifyVerdictResponse
-	8,  // 21: bcr.v1.CertificateService.CertifyBook:output_type -> bcr.v1.CertifyBookResponse
-	10, // 22: bcr.v1.CertificateService.MergeBooks:output_type -> bcr.v1.MergeBooksResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 6: bcr.v1.CombinedCertificate.parts:type_name -> bcr.v1.Certificate
+	20, // 7: bcr.v1.CertifyVerdictRequest.policy:type_name -> bcr.v1.Policy
+	21, // 8: bcr.v1.CertifyVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	4,  // 9: bcr.v1.CertifyVerdictResponse.certificate:type_name -> bcr.v1.Certificate
+	20, // 10: bcr.v1.CertifyBookRequest.policy:type_name -> bcr.v1.Policy
+	21, // 11: bcr.v1.CertifyBookResponse.verdicts:type_name -> bcr.v1.Verdict
+	4,  // 12: bcr.v1.CertifyBookResponse.certificate:type_name -> bcr.v1.Certificate
+	4,  // 13: bcr.v1.MergeBooksRequest.books:type_name -> bcr.v1.Certificate
+	4,  // 14: bcr.v1.MergeBooksResponse.certificate:type_name -> bcr.v1.Certificate
+	2,  // 15: bcr.v1.CertificateRequirements.signer_set:type_name -> bcr.v1.SignerSet
+	12, // 16: bcr.v1.CombinedCertificateRequirements.parts:type_name -> bcr.v1.CertificateRequirements
+	1,  // 17: bcr.v1.CertificateReport.verdict:type_name -> bcr.v1.CertifiedVerdict
+	16, // 18: bcr.v1.CertificateReport.verdict_counts:type_name -> bcr.v1.CertificateReport.VerdictCountsEntry
+	17, // 19: bcr.v1.CombinedCertificateReport.verdict_counts:type_name -> bcr.v1.CombinedCertificateReport.VerdictCountsEntry
+	18, // 20: bcr.v1.CombinedCertificateReport.parts:type_name -> bcr.v1.CombinedCertificateReport.PartsEntry
+	14, // 21: bcr.v1.CombinedCertificateReport.PartsEntry.value:type_name -> bcr.v1.CertificateReport
+	6,  // 22: bcr.v1.CertificateService.CertifyVerdict:input_type -> bcr.v1.CertifyVerdictRequest
+	8,  // 23: bcr.v1.CertificateService.CertifyBook:input_type -> bcr.v1.CertifyBookRequest
+	10, // 24: bcr.v1.CertificateService.MergeBooks:input_type -> bcr.v1.MergeBooksRequest
+	7,  // 25: bcr.v1.CertificateService.CertifyVerdict:output_type -> bcr.v1.CertifyVerdictResponse
+	9,  // 26: bcr.v1.CertificateService.CertifyBook:output_type -> bcr.v1.CertifyBookResponse
+	11, // 27: bcr.v1.CertificateService.MergeBooks:output_type -> bcr.v1.MergeBooksResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_certificate_proto_init() }
@@ -1149,7 +1319,7 @@ func file_bcr_v1_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_certificate_proto_rawDesc), len(file_bcr_v1_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4564,8 +4564,12 @@ type VerdictChange struct {
 	// is then about these wallets' own claims, and is no outage of the book. That also holds for STREAM_BEHIND, with which it is set if
 	// the number of those claims is the cause.
 	NeedsWalletClaim bool `protobuf:"varint,8,opt,name=needs_wallet_claim,json=needsWalletClaim,proto3" json:"needs_wallet_claim,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only a client that follows several chains sets these, as in CombinedVerdict. With an event, chain is the event's.
+	// A part's verdict has only the fields above.
+	Chain         string         `protobuf:"bytes,9,opt,name=chain,proto3" json:"chain,omitempty"`
+	Parts         []*VerdictPart `protobuf:"bytes,10,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictChange) Reset() {
@@ -4652,6 +4656,20 @@ func (x *VerdictChange) GetNeedsWalletClaim() bool {
 		return x.NeedsWalletClaim
 	}
 	return false
+}
+
+func (x *VerdictChange) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *VerdictChange) GetParts() []*VerdictPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 // StreamVerdictsResponse follows a linearizable read, and is sent about every 250 ms, if need be without changes. If the
@@ -5633,7 +5651,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x15StreamVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
-	"\acursors\x18\x03 \x03(\x04R\acursors\"\xaa\x02\n" +
+	"\acursors\x18\x03 \x03(\x04R\acursors\"\xeb\x02\n" +
 	"\rVerdictChange\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12'\n" +
@@ -5642,7 +5660,10 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x06remedy\x18\x05 \x01(\tR\x06remedy\x12#\n" +
 	"\x05event\x18\x06 \x01(\v2\r.bcr.v1.EventR\x05event\x12$\n" +
 	"\x0eevent_claim_id\x18\a \x01(\tR\feventClaimId\x12,\n" +
-	"\x12needs_wallet_claim\x18\b \x01(\bR\x10needsWalletClaim\"\xee\x01\n" +
+	"\x12needs_wallet_claim\x18\b \x01(\bR\x10needsWalletClaim\x12\x14\n" +
+	"\x05chain\x18\t \x01(\tR\x05chain\x12)\n" +
+	"\x05parts\x18\n" +
+	" \x03(\v2\x13.bcr.v1.VerdictPartR\x05parts\"\xee\x01\n" +
 	"\x16StreamVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12/\n" +
@@ -5869,13 +5890,14 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*Scope)(nil),                       // 99: bcr.v1.Scope
 	(VerdictKind)(0),                    // 100: bcr.v1.VerdictKind
 	(VerdictReason)(0),                  // 101: bcr.v1.VerdictReason
-	(*Replica)(nil),                     // 102: bcr.v1.Replica
-	(*Cursor)(nil),                      // 103: bcr.v1.Cursor
-	(*Decision)(nil),                    // 104: bcr.v1.Decision
-	(*GetHealthRequest)(nil),            // 105: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),      // 106: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),           // 107: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),     // 108: bcr.v1.ReportReadinessResponse
+	(*VerdictPart)(nil),                 // 102: bcr.v1.VerdictPart
+	(*Replica)(nil),                     // 103: bcr.v1.Replica
+	(*Cursor)(nil),                      // 104: bcr.v1.Cursor
+	(*Decision)(nil),                    // 105: bcr.v1.Decision
+	(*GetHealthRequest)(nil),            // 106: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),      // 107: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),           // 108: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),     // 109: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	6,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
@@ -5952,86 +5974,87 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	100, // 71: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
 	101, // 72: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
 	94,  // 73: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	69,  // 74: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	2,   // 75: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	102, // 76: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	102, // 77: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	103, // 78: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	104, // 79: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	76,  // 80: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	7,   // 81: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	9,   // 82: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	11,  // 83: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	13,  // 84: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	15,  // 85: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	17,  // 86: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	19,  // 87: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	21,  // 88: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	23,  // 89: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	26,  // 90: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	29,  // 91: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	31,  // 92: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	33,  // 93: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	35,  // 94: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	37,  // 95: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	39,  // 96: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	41,  // 97: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	43,  // 98: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	47,  // 99: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	49,  // 100: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	51,  // 101: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	53,  // 102: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	55,  // 103: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	57,  // 104: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	59,  // 105: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
-	63,  // 106: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
-	65,  // 107: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	71,  // 108: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	105, // 109: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	106, // 110: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	4,   // 111: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	73,  // 112: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	68,  // 113: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	75,  // 114: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	8,   // 115: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	10,  // 116: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	12,  // 117: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	14,  // 118: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	16,  // 119: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	18,  // 120: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	20,  // 121: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	22,  // 122: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	25,  // 123: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	27,  // 124: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	30,  // 125: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	32,  // 126: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	34,  // 127: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	36,  // 128: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	38,  // 129: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	40,  // 130: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	42,  // 131: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	46,  // 132: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	48,  // 133: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	50,  // 134: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	52,  // 135: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	54,  // 136: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	56,  // 137: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	58,  // 138: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	62,  // 139: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
-	64,  // 140: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
-	67,  // 141: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	72,  // 142: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	107, // 143: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	108, // 144: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	5,   // 145: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	74,  // 146: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	70,  // 147: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	77,  // 148: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	115, // [115:149] is the sub-list for method output_type
-	81,  // [81:115] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	102, // 74: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
+	69,  // 75: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	2,   // 76: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	103, // 77: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	103, // 78: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	104, // 79: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	105, // 80: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	76,  // 81: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	7,   // 82: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	9,   // 83: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	11,  // 84: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	13,  // 85: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	15,  // 86: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	17,  // 87: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	19,  // 88: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	21,  // 89: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	23,  // 90: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	26,  // 91: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	29,  // 92: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	31,  // 93: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	33,  // 94: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	35,  // 95: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	37,  // 96: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	39,  // 97: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	41,  // 98: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	43,  // 99: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	47,  // 100: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	49,  // 101: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	51,  // 102: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	53,  // 103: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	55,  // 104: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	57,  // 105: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	59,  // 106: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
+	63,  // 107: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
+	65,  // 108: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	71,  // 109: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	106, // 110: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	107, // 111: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	4,   // 112: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	73,  // 113: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	68,  // 114: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	75,  // 115: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	8,   // 116: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	10,  // 117: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	12,  // 118: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	14,  // 119: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	16,  // 120: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	18,  // 121: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	20,  // 122: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	22,  // 123: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	25,  // 124: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	27,  // 125: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	30,  // 126: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	32,  // 127: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	34,  // 128: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	36,  // 129: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	38,  // 130: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	40,  // 131: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	42,  // 132: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	46,  // 133: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	48,  // 134: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	50,  // 135: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	52,  // 136: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	54,  // 137: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	56,  // 138: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	58,  // 139: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	62,  // 140: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
+	64,  // 141: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
+	67,  // 142: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	72,  // 143: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	108, // 144: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	109, // 145: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	5,   // 146: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	74,  // 147: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	70,  // 148: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	77,  // 149: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	116, // [116:150] is the sub-list for method output_type
+	82,  // [82:116] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }

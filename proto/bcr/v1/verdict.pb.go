@@ -102,6 +102,8 @@ const (
 	// Unknown, only in StreamVerdicts: the wallet was clean, and has awaited its evaluation for over 5 s. A proven event is
 	// still reported at once.
 	VerdictReason_VERDICT_REASON_STREAM_BEHIND VerdictReason = 12
+	// Unknown, only in a combined verdict: the chain's registry did not answer in time, or refused the request.
+	VerdictReason_VERDICT_REASON_CHAIN_UNAVAILABLE VerdictReason = 13
 	// Unknown: claims reach the head, but it is older than max_head_age_ms.
 	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
 	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
@@ -125,6 +127,7 @@ var (
 		10: "VERDICT_REASON_SOURCE_UNCONFIRMED",
 		11: "VERDICT_REASON_HEAD_IN_FUTURE",
 		12: "VERDICT_REASON_STREAM_BEHIND",
+		13: "VERDICT_REASON_CHAIN_UNAVAILABLE",
 		5:  "VERDICT_REASON_HEAD_TOO_OLD",
 		6:  "VERDICT_REASON_HISTORY_UNCLAIMED",
 		7:  "VERDICT_REASON_TAIL_UNCLAIMED",
@@ -140,6 +143,7 @@ var (
 		"VERDICT_REASON_SOURCE_UNCONFIRMED":  10,
 		"VERDICT_REASON_HEAD_IN_FUTURE":      11,
 		"VERDICT_REASON_STREAM_BEHIND":       12,
+		"VERDICT_REASON_CHAIN_UNAVAILABLE":   13,
 		"VERDICT_REASON_HEAD_TOO_OLD":        5,
 		"VERDICT_REASON_HISTORY_UNCLAIMED":   6,
 		"VERDICT_REASON_TAIL_UNCLAIMED":      7,
@@ -768,6 +772,166 @@ func (x *Verdict) GetPolicyVersion() string {
 	return ""
 }
 
+// VerdictPart is one chain's share of a combined verdict.
+type VerdictPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The chain's name.
+	Chain      string `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	RegistryId string `protobuf:"bytes,2,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
+	// The position in that registry's log, or 0 with the reason CHAIN_UNAVAILABLE.
+	CommitIndex   uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Verdict       *Verdict `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerdictPart) Reset() {
+	*x = VerdictPart{}
+	mi := &file_bcr_v1_verdict_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerdictPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerdictPart) ProtoMessage() {}
+
+func (x *VerdictPart) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_verdict_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerdictPart.ProtoReflect.Descriptor instead.
+func (*VerdictPart) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_verdict_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VerdictPart) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *VerdictPart) GetRegistryId() string {
+	if x != nil {
+		return x.RegistryId
+	}
+	return ""
+}
+
+func (x *VerdictPart) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *VerdictPart) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+// CombinedVerdict is the answer for one wallet on several chains.
+type CombinedVerdict struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Wallet string                 `protobuf:"bytes,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// The first of EVENTS_FOUND, UNKNOWN, PENDING and CLEAN that any part has.
+	Kind VerdictKind `protobuf:"varint,2,opt,name=kind,proto3,enum=bcr.v1.VerdictKind" json:"kind,omitempty"`
+	// Unless clean, the name and the reason of the first part of that kind.
+	Chain  string        `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	Reason VerdictReason `protobuf:"varint,4,opt,name=reason,proto3,enum=bcr.v1.VerdictReason" json:"reason,omitempty"`
+	// The earliest swept_timestamp of the parts, if clean.
+	SweptTimestamp uint64 `protobuf:"varint,5,opt,name=swept_timestamp,json=sweptTimestamp,proto3" json:"swept_timestamp,omitempty"`
+	// One for each required chain, in the order of the requirements.
+	Parts         []*VerdictPart `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CombinedVerdict) Reset() {
+	*x = CombinedVerdict{}
+	mi := &file_bcr_v1_verdict_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CombinedVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CombinedVerdict) ProtoMessage() {}
+
+func (x *CombinedVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_verdict_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CombinedVerdict.ProtoReflect.Descriptor instead.
+func (*CombinedVerdict) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_verdict_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CombinedVerdict) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *CombinedVerdict) GetKind() VerdictKind {
+	if x != nil {
+		return x.Kind
+	}
+	return VerdictKind_VERDICT_KIND_UNSPECIFIED
+}
+
+func (x *CombinedVerdict) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *CombinedVerdict) GetReason() VerdictReason {
+	if x != nil {
+		return x.Reason
+	}
+	return VerdictReason_VERDICT_REASON_UNSPECIFIED
+}
+
+func (x *CombinedVerdict) GetSweptTimestamp() uint64 {
+	if x != nil {
+		return x.SweptTimestamp
+	}
+	return 0
+}
+
+func (x *CombinedVerdict) GetParts() []*VerdictPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
@@ -838,13 +1002,26 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0epolicy_version\x18\x10 \x01(\tR\rpolicyVersionB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\x12\n" +
-	"\x10_required_height*\x96\x01\n" +
+	"\x10_required_height\"\x92\x01\n" +
+	"\vVerdictPart\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1f\n" +
+	"\vregistry_id\x18\x02 \x01(\tR\n" +
+	"registryId\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12)\n" +
+	"\averdict\x18\x04 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\xeb\x01\n" +
+	"\x0fCombinedVerdict\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\tR\x05chain\x12-\n" +
+	"\x06reason\x18\x04 \x01(\x0e2\x15.bcr.v1.VerdictReasonR\x06reason\x12'\n" +
+	"\x0fswept_timestamp\x18\x05 \x01(\x04R\x0esweptTimestamp\x12)\n" +
+	"\x05parts\x18\x06 \x03(\v2\x13.bcr.v1.VerdictPartR\x05parts*\x96\x01\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +
 	"\x19VERDICT_KIND_EVENTS_FOUND\x10\x02\x12\x18\n" +
 	"\x14VERDICT_KIND_PENDING\x10\x03\x12\x18\n" +
-	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xd0\x03\n" +
+	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xf6\x03\n" +
 	"\rVerdictReason\x12\x1e\n" +
 	"\x1aVERDICT_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bVERDICT_REASON_EVENT_PROVEN\x10\x01\x12\x19\n" +
@@ -854,7 +1031,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"!VERDICT_REASON_SOURCE_UNCONFIRMED\x10\n" +
 	"\x12!\n" +
 	"\x1dVERDICT_REASON_HEAD_IN_FUTURE\x10\v\x12 \n" +
-	"\x1cVERDICT_REASON_STREAM_BEHIND\x10\f\x12\x1f\n" +
+	"\x1cVERDICT_REASON_STREAM_BEHIND\x10\f\x12$\n" +
+	" VERDICT_REASON_CHAIN_UNAVAILABLE\x10\r\x12\x1f\n" +
 	"\x1bVERDICT_REASON_HEAD_TOO_OLD\x10\x05\x12$\n" +
 	" VERDICT_REASON_HISTORY_UNCLAIMED\x10\x06\x12!\n" +
 	"\x1dVERDICT_REASON_TAIL_UNCLAIMED\x10\a\x12\x1f\n" +
@@ -874,32 +1052,38 @@ func file_bcr_v1_verdict_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_verdict_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_bcr_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_bcr_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_bcr_v1_verdict_proto_goTypes = []any{
-	(VerdictKind)(0),    // 0: bcr.v1.VerdictKind
-	(VerdictReason)(0),  // 1: bcr.v1.VerdictReason
-	(*Policy)(nil),      // 2: bcr.v1.Policy
-	(*Coverage)(nil),    // 3: bcr.v1.Coverage
-	(*Gap)(nil),         // 4: bcr.v1.Gap
-	(*Verdict)(nil),     // 5: bcr.v1.Verdict
-	(*Filter)(nil),      // 6: bcr.v1.Filter
-	(*HeightRange)(nil), // 7: bcr.v1.HeightRange
-	(*Event)(nil),       // 8: bcr.v1.Event
+	(VerdictKind)(0),        // 0: bcr.v1.VerdictKind
+	(VerdictReason)(0),      // 1: bcr.v1.VerdictReason
+	(*Policy)(nil),          // 2: bcr.v1.Policy
+	(*Coverage)(nil),        // 3: bcr.v1.Coverage
+	(*Gap)(nil),             // 4: bcr.v1.Gap
+	(*Verdict)(nil),         // 5: bcr.v1.Verdict
+	(*VerdictPart)(nil),     // 6: bcr.v1.VerdictPart
+	(*CombinedVerdict)(nil), // 7: bcr.v1.CombinedVerdict
+	(*Filter)(nil),          // 8: bcr.v1.Filter
+	(*HeightRange)(nil),     // 9: bcr.v1.HeightRange
+	(*Event)(nil),           // 10: bcr.v1.Event
 }
 var file_bcr_v1_verdict_proto_depIdxs = []int32{
-	6, // 0: bcr.v1.Policy.filter:type_name -> bcr.v1.Filter
-	6, // 1: bcr.v1.Gap.terms:type_name -> bcr.v1.Filter
-	7, // 2: bcr.v1.Gap.ranges:type_name -> bcr.v1.HeightRange
-	0, // 3: bcr.v1.Verdict.kind:type_name -> bcr.v1.VerdictKind
-	3, // 4: bcr.v1.Verdict.coverage:type_name -> bcr.v1.Coverage
-	8, // 5: bcr.v1.Verdict.event:type_name -> bcr.v1.Event
-	4, // 6: bcr.v1.Verdict.gaps:type_name -> bcr.v1.Gap
-	1, // 7: bcr.v1.Verdict.reason:type_name -> bcr.v1.VerdictReason
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: bcr.v1.Policy.filter:type_name -> bcr.v1.Filter
+	8,  // 1: bcr.v1.Gap.terms:type_name -> bcr.v1.Filter
+	9,  // 2: bcr.v1.Gap.ranges:type_name -> bcr.v1.HeightRange
+	0,  // 3: bcr.v1.Verdict.kind:type_name -> bcr.v1.VerdictKind
+	3,  // 4: bcr.v1.Verdict.coverage:type_name -> bcr.v1.Coverage
+	10, // 5: bcr.v1.Verdict.event:type_name -> bcr.v1.Event
+	4,  // 6: bcr.v1.Verdict.gaps:type_name -> bcr.v1.Gap
+	1,  // 7: bcr.v1.Verdict.reason:type_name -> bcr.v1.VerdictReason
+	5,  // 8: bcr.v1.VerdictPart.verdict:type_name -> bcr.v1.Verdict
+	0,  // 9: bcr.v1.CombinedVerdict.kind:type_name -> bcr.v1.VerdictKind
+	1,  // 10: bcr.v1.CombinedVerdict.reason:type_name -> bcr.v1.VerdictReason
+	6,  // 11: bcr.v1.CombinedVerdict.parts:type_name -> bcr.v1.VerdictPart
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_verdict_proto_init() }
@@ -919,7 +1103,7 @@ func file_bcr_v1_verdict_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_verdict_proto_rawDesc), len(file_bcr_v1_verdict_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
