@@ -20,6 +20,30 @@ const (
 // it waits about that long for the present. A coveredTime in the future is InvalidArgument.
 func WaitUntilCovered[Response interface{ GetVerdict() *bcrv1.Verdict }](
 	ctx context.Context, coveredTime time.Time, fetchVerdict func() (Response, error),
+) (Response, error) {
+	return repeatUntilCovered(ctx, coveredTime, fetchVerdict, func(response Response) datedVerdict { return response.GetVerdict() })
+}
+
+// WaitUntilAllCovered is WaitUntilCovered for a call of Combined.GetVerdict or Combined.CertifyVerdict. A CLEAN verdict has a
+// block after coveredTime on every chain.
+func WaitUntilAllCovered[Response *bcrv1.CombinedVerdict | *bcrv1.GetCombinedVerdictResponse](
+	ctx context.Context, coveredTime time.Time, fetchVerdict func() (Response, error),
+) (Response, error) {
+	return repeatUntilCovered(ctx, coveredTime, fetchVerdict, func(response Response) datedVerdict {
+		if certified, isCertified := any(response).(*bcrv1.GetCombinedVerdictResponse); isCertified {
+			return certified.GetVerdict()
+		}
+		return any(response).(datedVerdict)
+	})
+}
+
+type datedVerdict interface {
+	GetKind() bcrv1.VerdictKind
+	GetSweptTimestamp() uint64
+}
+
+func repeatUntilCovered[Response any](
+	ctx context.Context, coveredTime time.Time, fetchVerdict func() (Response, error), getVerdict func(Response) datedVerdict,
 ) (none Response, _ error) {
 	if time.Until(coveredTime) > maxCoveredTimeSkew {
 		return none, apierror.New(apierror.InvalidArgument, "the time to cover, %s, is in the future", coveredTime.Format(time.RFC3339))
@@ -30,7 +54,7 @@ func WaitUntilCovered[Response interface{ GetVerdict() *bcrv1.Verdict }](
 			return none, err
 		}
 		// Several blocks can have one timestamp, so only a later one shows that none of that second is missing.
-		if verdict := response.GetVerdict(); verdict.GetKind() != bcrv1.VerdictKind_VERDICT_KIND_CLEAN || int64(verdict.GetSweptTimestamp()) > coveredTime.Unix() {
+		if verdict := getVerdict(response); verdict.GetKind() != bcrv1.VerdictKind_VERDICT_KIND_CLEAN || int64(verdict.GetSweptTimestamp()) > coveredTime.Unix() {
 			return response, nil
 		}
 		if err := wait.Sleep(ctx, coveragePollInterval); err != nil {

@@ -24,11 +24,16 @@ func (c *Client) FollowBook(ctx context.Context, request *bcrv1.StreamVerdictsRe
 	if err != nil {
 		return err
 	}
+	return c.followShards(ctx, request, startTime, shards, filterOutages(len(shards), isInOutage, handle))
+}
+
+// filterOutages returns a function that gives each of shardCount shards its outageFilter.
+func filterOutages(shardCount int, isInOutage bool, handle verdictHandler) func(*bcrv1.StreamVerdictsRequest) verdictHandler {
 	outage := &bookOutage{handle: handle}
 	if isInOutage {
-		outage.streamCount = len(shards)
+		outage.streamCount = shardCount
 	}
-	return c.followShards(ctx, request, startTime, shards, func(shard *bcrv1.StreamVerdictsRequest) verdictHandler {
+	return func(shard *bcrv1.StreamVerdictsRequest) verdictHandler {
 		filter := &outageFilter{outage: outage, wallets: shard.GetWallets(), states: make([]walletState, len(shard.GetWallets())), isAffected: isInOutage}
 		for i, cursor := range shard.GetCursors() {
 			if cursor == cleanCursor {
@@ -36,7 +41,7 @@ func (c *Client) FollowBook(ctx context.Context, request *bcrv1.StreamVerdictsRe
 			}
 		}
 		return filter.handleResponse
-	})
+	}
 }
 
 // bookOutage is the outage of any of a follower's streams.
@@ -94,7 +99,7 @@ func (f *outageFilter) handleResponse(response *bcrv1.StreamVerdictsResponse) er
 		walletCount := len(received.GetWallets())
 		received.Wallets = slices.DeleteFunc(received.Wallets, func(wallet string) bool { return f.recordChange(wallet, received) })
 		if isOutage(received) && len(received.GetWallets()) < walletCount {
-			change = &bcrv1.VerdictChange{Kind: received.GetKind(), Reason: received.GetReason(), Remedy: received.GetRemedy()}
+			change = &bcrv1.VerdictChange{Kind: received.GetKind(), Reason: received.GetReason(), Remedy: received.GetRemedy(), Chain: received.GetChain()}
 		}
 		return len(received.GetWallets()) == 0
 	})

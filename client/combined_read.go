@@ -1,0 +1,211 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/encoding/verdictrank"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// maxReadRounds bounds the reads of a chain for one combined verdict.
+const maxReadRounds = 3
+
+// partResponse is one chain's answer to one combined call.
+type partResponse struct {
+	commitIndex uint64
+	verdicts    []*bcrv1.Verdict
+	certificate *bcrv1.Certificate
+}
+
+// partResult is the latest response of a chain. If failure is set, only its EVENTS_FOUND verdicts count.
+type partResult struct {
+	partResponse
+	failure error
+	// expiryTime is max_lag after the response arrived, or zero for a policy without a tail.
+	expiryTime time.Time
+}
+
+// readPartFunc reads the chain at chainIndex under lenderPolicy.
+type readPartFunc func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error)
+
+// GetVerdict returns the combined verdict on wallet, from a linearizable read of each chain.
+func (c *Combined) GetVerdict(ctx context.Context, wallet string) (*bcrv1.CombinedVerdict, error) {
+	verdict, _, err := c.readWallet(ctx, wallet, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+		response, err := c.readers[chainIndex].connection.client.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: wallet, Policy: lenderPolicy, OmitFullGapTerms: true})
+		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: []*bcrv1.Verdict{response.GetVerdict()}}, err
+	})
+	return verdict, err
+}
+
+// GetVerdicts is GetVerdict for each of up to 10,000 wallets. It fails with LimitExceeded if a chain's response would be too large.
+func (c *Combined) GetVerdicts(ctx context.Context, wallets []string) ([]*bcrv1.CombinedVerdict, error) {
+	verdicts, _, err := c.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+		response, err := c.readers[chainIndex].connection.client.BatchGetVerdicts(ctx, &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: lenderPolicy})
+		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: response.GetVerdicts()}, err
+	}, 0)
+	return verdicts, err
+}
+
+func (c *Combined) readWallet(ctx context.Context, wallet string, read readPartFunc) (*bcrv1.CombinedVerdict, []partResult, error) {
+	verdicts, results, err := c.readParts(ctx, []string{wallet}, read, c.partTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	return verdicts[0], results, nil
+}
+
+// readParts reads all chains concurrently, and then again each whose response has become older than its max_lag meanwhile.
+// timeout, unless 0, bounds each read.
+func (c *Combined) readParts(ctx context.Context, wallets []string, read readPartFunc, timeout time.Duration) ([]*bcrv1.CombinedVerdict, []partResult, error) {
+	for _, wallet := range wallets {
+		if _, err := hexfield.ParseAddress("wallet", wallet); err != nil {
+			return nil, nil, err
+		}
+	}
+	results, indexes := make([]partResult, len(c.readers)), make([]int, len(c.readers))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	for round := 0; round < maxReadRounds && len(indexes) > 0; round++ {
+		var reads sync.WaitGroup
+		for _, index := range indexes {
+			reads.Go(func() { c.readPart(ctx, index, wallets, read, timeout, &results[index]) })
+		}
+		reads.Wait()
+		if err := cmp.Or(ctx.Err(), c.findRefusal(results, len(wallets))); err != nil {
+			return nil, nil, err
+		}
+		indexes = listExpiredParts(results)
+	}
+	for _, index := range indexes {
+		results[index].failure = fmt.Errorf("each of its %d responses became older than max_lag while the other chains were read", maxReadRounds)
+	}
+	return c.combineResults(wallets, results), results, nil
+}
+
+// readPart updates result. After a failure, result keeps its earlier response.
+func (c *Combined) readPart(ctx context.Context, chainIndex int, wallets []string, read readPartFunc, timeout time.Duration, result *partResult) {
+	reader, readCtx := c.readers[chainIndex], ctx
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		readCtx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if reader.connection != nil {
+		if result.failure = reader.connection.checkOutage(readCtx); result.failure != nil {
+			return
+		}
+	}
+	var response partResponse
+	lenderPolicy, err := reader.getPolicy(readCtx)
+	if err == nil {
+		response, err = read(readCtx, chainIndex, lenderPolicy)
+	}
+	if err == nil {
+		err = reader.checkVerdicts(wallets, response.verdicts)
+	}
+	if result.failure = err; err == nil {
+		result.partResponse = response
+		if maxLag, hasTail := getMaxLag(lenderPolicy); hasTail {
+			result.expiryTime = time.Now().Add(maxLag)
+		}
+	} else if reader.connection != nil && ctx.Err() == nil {
+		reader.connection.recordFailure(err)
+	}
+}
+
+// checkVerdicts does not rely on the header that names the registry, which a proxy can drop.
+func (r *chainReader) checkVerdicts(wallets []string, verdicts []*bcrv1.Verdict) error {
+	if err := checkVerdictBatch(wallets, verdicts); err != nil {
+		return err
+	}
+	for _, verdict := range verdicts {
+		if verdict.GetChainId() != r.getChainID() {
+			return apierror.New(apierror.WrongRegistry, "its verdict is about chain %d, expected %d", verdict.GetChainId(), r.getChainID())
+		}
+	}
+	return nil
+}
+
+func getMaxLag(lenderPolicy *bcrv1.Policy) (maxLag time.Duration, hasTail bool) {
+	_, isAboutPast := lenderPolicy.GetTarget().(*bcrv1.Policy_ThroughHeight)
+	const maxMilliseconds = 1 << 40 // It keeps the conversion from overflowing.
+	maxLag = time.Duration(min(lenderPolicy.GetMaxLagMs(), maxMilliseconds)) * time.Millisecond
+	return cmp.Or(maxLag, policy.DefaultMaxLag), !isAboutPast && !lenderPolicy.GetMaxLagOff()
+}
+
+func isEventFound(verdict *bcrv1.Verdict) bool {
+	return verdict.GetKind() == bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND
+}
+
+// listExpiredParts returns the indexes of the responses that are older than their max_lag. A proven event does not expire.
+func listExpiredParts(results []partResult) (indexes []int) {
+	now := time.Now()
+	for index := range results {
+		result := &results[index]
+		if result.failure == nil && !result.expiryTime.IsZero() && now.After(result.expiryTime) &&
+			slices.ContainsFunc(result.verdicts, func(verdict *bcrv1.Verdict) bool { return !isEventFound(verdict) }) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// findRefusal returns an error if every chain has refused the request, or if one needs a smaller batch.
+func (c *Combined) findRefusal(results []partResult, walletCount int) error {
+	isRefusedByAll := true
+	for index := range results {
+		result := &results[index]
+		if apierror.ReasonOf(result.failure) == apierror.LimitExceeded && walletCount > 1 {
+			return fmt.Errorf("chain %s: %w", c.readers[index].name, result.failure)
+		}
+		isRefusedByAll = isRefusedByAll && result.failure != nil && result.verdicts == nil && !apierror.IsRetryable(result.failure)
+	}
+	if isRefusedByAll {
+		return fmt.Errorf("chain %s: %w", c.readers[0].name, results[0].failure)
+	}
+	return nil
+}
+
+func (c *Combined) combineResults(wallets []string, results []partResult) []*bcrv1.CombinedVerdict {
+	chainCount := len(c.readers)
+	parts, pointers := make([]bcrv1.VerdictPart, len(wallets)*chainCount), make([]*bcrv1.VerdictPart, len(wallets)*chainCount)
+	for chainIndex, reader := range c.readers {
+		result := &results[chainIndex]
+		remedy := reader.describeFailure(result.failure)
+		for walletIndex, wallet := range wallets {
+			part := &parts[walletIndex*chainCount+chainIndex]
+			pointers[walletIndex*chainCount+chainIndex], part.Chain, part.RegistryId = part, reader.name, reader.registryIDText
+			if result.failure == nil || result.verdicts != nil && isEventFound(result.verdicts[walletIndex]) {
+				part.CommitIndex, part.Verdict = result.commitIndex, result.verdicts[walletIndex]
+				continue
+			}
+			part.Verdict = &bcrv1.Verdict{
+				Wallet: strings.ToLower(wallet), ChainId: reader.getChainID(), Remedy: remedy,
+				Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_CHAIN_UNAVAILABLE,
+			}
+		}
+	}
+	verdicts := make([]*bcrv1.CombinedVerdict, len(wallets))
+	for i, wallet := range wallets {
+		verdicts[i] = verdictrank.CombineParts(strings.ToLower(wallet), slices.Clip(pointers[i*chainCount:][:chainCount]))
+	}
+	return verdicts
+}
+
+// describeFailure returns the remedy of a CHAIN_UNAVAILABLE part, or "" for nil.
+func (r *chainReader) describeFailure(failure error) string {
+	if failure == nil {
+		return ""
+	}
+	return fmt.Sprintf("the registry of the chain %s gave no verdict: %.400v", r.name, failure)
+}
