@@ -29,6 +29,8 @@ type Config struct {
 	Listener httpserver.Config
 	// PeerListenAddress defaults to the replica's peer address.
 	PeerListenAddress string
+	// ChainsPath is the chains.json of a deployment with several chains, for CombinedService.
+	ChainsPath string
 	// SourceURLs serve header chunks. Without any, the replica copies them from its peers.
 	SourceURLs        []string
 	UploadMemoryBytes int

@@ -19,6 +19,7 @@ func BindListener(flags *pflag.FlagSet, config *httpserver.Config, defaultAddres
 func BindNode(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "the replica's `directory`, written by bcr init")
 	flags.StringSliceVar(&config.SourceURLs, "source", nil, "source `URLs` that serve headers and head confirmations, in order of preference; without any, no current verdict is clean")
+	flags.StringVar(&config.ChainsPath, "chains", "", "the deployment's chains.json `file`, for combined verdicts; a change needs no restart")
 	BindListener(flags, &config.Listener, "")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
 	flags.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", node.DefaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")

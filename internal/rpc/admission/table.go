@@ -123,6 +123,10 @@ var table = []*limits{claims, {
 		api.CertificateServiceCertifyBookProcedure, api.CertificateServiceMergeBooksProcedure,
 	},
 }, {
+	// A combined call waits for reads of this replica too, so it must not share their class.
+	name: "combined_reads", capacityBytes: 256 * mib, overheadBytes: 64 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers, hasLargeResponses: true,
+	procedures: []string{api.CombinedServiceGetCombinedVerdictProcedure, api.CombinedServiceBatchGetCombinedVerdictsProcedure},
+}, {
 	// One host can follow 2M wallets on one replica.
 	name: "monitors", capacityBytes: 768 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes,
 	procedures: []string{api.RegistryServiceStreamVerdictsProcedure},

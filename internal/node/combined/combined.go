@@ -1,0 +1,151 @@
+// Package combined serves CombinedService and /chains.json. It is an ordinary client of each chain's registry, its own included,
+// and touches no state of the replica. It connects only to the URLs in the operator's file, and never to one from a request.
+package combined
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"sync"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
+)
+
+const (
+	maxBatchWallets = 2000
+	// bytesPerPart is the memory that is reserved for a typical decoded verdict.
+	bytesPerPart = 1 << 10
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	// chainsPath is empty for a deployment of one chain.
+	chainsPath string
+
+	mutex sync.Mutex
+	// loaded is nil until the first request.
+	loaded *chainsFile
+}
+
+// chainsFile is one version of the file at chainsPath.
+type chainsFile struct {
+	info       os.FileInfo
+	content    []byte
+	deployment *client.Deployment
+	// failure is why content is invalid.
+	failure error
+}
+
+// New returns the service of the chains.json at chainsPath, which it reads again whenever the file has changed.
+func New(chainsPath string) *Service { return &Service{chainsPath: chainsPath} }
+
+// Register adds the routes to mux.
+func (s *Service) Register(mux *http.ServeMux) {
+	mux.Handle(admission.NewGate(admission.Config{}).WrapService(bcrv1connect.NewCombinedServiceHandler(s, httpserver.WithDefaults())))
+	mux.HandleFunc("GET /chains.json", func(response http.ResponseWriter, _ *http.Request) {
+		switch file, err := s.loadFile(); {
+		case s.chainsPath == "":
+			http.Error(response, err.Error(), http.StatusNotFound)
+		case err != nil:
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		default:
+			response.Header().Set("Content-Type", "application/json")
+			response.Header().Set("Cache-Control", "no-cache")
+			_, _ = response.Write(file.content) // A write fails only if the client is gone.
+		}
+	})
+}
+
+// Close releases the connections to the registries.
+func (s *Service) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replaceFile(nil)
+	return nil
+}
+
+func (s *Service) replaceFile(next *chainsFile) {
+	if s.loaded != nil && s.loaded.deployment != nil {
+		s.loaded.deployment.Close()
+	}
+	s.loaded = next
+}
+
+func (s *Service) loadFile() (*chainsFile, error) {
+	if s.chainsPath == "" {
+		return nil, apierror.New(apierror.FailedPrecondition, "this replica serves one chain: it was started without --chains")
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	info, err := os.Stat(s.chainsPath)
+	if err == nil && (s.loaded == nil || !isSameVersion(s.loaded.info, info)) {
+		next := &chainsFile{info: info}
+		if next.content, err = os.ReadFile(s.chainsPath); err == nil {
+			next.deployment, next.failure = connectChains(next.content)
+			s.replaceFile(next)
+		}
+	}
+	if err == nil {
+		err = s.loaded.failure
+	}
+	if err != nil {
+		return nil, apierror.New(apierror.Unavailable, "the file of this replica's --chains is unusable: %v", err)
+	}
+	return s.loaded, nil
+}
+
+func isSameVersion(left, right os.FileInfo) bool {
+	return os.SameFile(left, right) && left.ModTime().Equal(right.ModTime()) && left.Size() == right.Size()
+}
+
+func connectChains(content []byte) (*client.Deployment, error) {
+	chains, err := genesis.ParseChains(content)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewDeployment(chains, client.Config{})
+}
+
+func (s *Service) bindRequirements(requirements []*bcrv1.ChainRequirement) (*client.Combined, error) {
+	file, err := s.loadFile()
+	if err != nil {
+		return nil, err
+	}
+	return file.deployment.BindRequirements(requirements)
+}
+
+// GetCombinedVerdict implements CombinedService.
+func (s *Service) GetCombinedVerdict(ctx context.Context, request *bcrv1.GetCombinedVerdictRequest) (*bcrv1.GetCombinedVerdictResponse, error) {
+	chains, err := s.bindRequirements(request.GetRequirements())
+	if err != nil {
+		return nil, err
+	}
+	if request.GetCertify() {
+		return chains.CertifyVerdict(ctx, request.GetWallet())
+	}
+	verdict, err := chains.GetVerdict(ctx, request.GetWallet())
+	return &bcrv1.GetCombinedVerdictResponse{Verdict: verdict}, err
+}
+
+// BatchGetCombinedVerdicts implements CombinedService.
+func (s *Service) BatchGetCombinedVerdicts(ctx context.Context, request *bcrv1.BatchGetCombinedVerdictsRequest) (*bcrv1.BatchGetCombinedVerdictsResponse, error) {
+	walletCount := len(request.GetWallets())
+	if walletCount > maxBatchWallets {
+		return nil, apierror.New(apierror.LimitExceeded, "%d wallets exceed the limit of %d a request", walletCount, maxBatchWallets)
+	}
+	chains, err := s.bindRequirements(request.GetRequirements())
+	if err == nil {
+		err = admission.ReserveMemory(ctx, walletCount*len(request.GetRequirements())*bytesPerPart)
+	}
+	if err != nil {
+		return nil, err
+	}
+	verdicts, err := chains.GetVerdicts(ctx, request.GetWallets())
+	return &bcrv1.BatchGetCombinedVerdictsResponse{Verdicts: verdicts}, err
+}
