@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +27,9 @@ type File struct {
 	// mapping extends past the end of the file. It is the last of mappings; readers may still use the others.
 	mapping  atomic.Pointer[[]byte]
 	mappings [][]byte
+	// uncachedAt is when Prefetch last found a page missing from the page cache, or nil.
+	uncachedAt atomic.Pointer[time.Time]
+	loader     loader
 }
 
 // OpenFile opens or creates the file at path.

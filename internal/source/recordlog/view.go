@@ -2,9 +2,11 @@ package recordlog
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -12,9 +14,10 @@ import (
 )
 
 const (
-	// extentsPerSample makes the search for uncached pages cost little when there are none. An uncached page that it misses
-	// costs one serial read. See journal/uncached-proofs.md.
-	extentsPerSample = 16
+	// extentsPerSample makes the search for uncached pages cost little when there are none. Until it finds one, each costs a serial
+	// read. After that, all extents are prefetched for uncachedDuration. See journal/uncached-proofs.md.
+	extentsPerSample = 64
+	uncachedDuration = time.Second
 	// maxPrefetchBytes bounds the read of one extent, of which the caller may need only a part.
 	maxPrefetchBytes = 32 << 10
 	cacheLineSize    = 64
@@ -30,18 +33,24 @@ type Extent struct {
 
 var pageSize = int64(os.Getpagesize())
 
-// Prefetch starts to read all extents at once, if a sample of them is not in the page cache. A page fault would read one at a time.
+// Prefetch starts to read all extents at once, if a recent sample was not in the page cache. A page fault would read one at a time.
 func (f *File) Prefetch(extents []Extent) {
 	mapping := *f.mapping.Load()
 	getPages := func(extent Extent) []byte {
 		return mapping[min(extent.Offset&^(pageSize-1), int64(len(mapping))):min(extent.Offset+int64(min(extent.Size, maxPrefetchBytes)), int64(len(mapping)))]
 	}
-	isCached := true
-	for i := extentsPerSample / 2; i < len(extents) && isCached; i += extentsPerSample {
-		isCached = isPageCached(getPages(extents[i]))
+	for i := rand.IntN(extentsPerSample); i < len(extents); i += extentsPerSample {
+		if !isPageCached(getPages(extents[i])) {
+			f.uncachedAt.Store(new(time.Now()))
+			f.loader.startLoading(f.File)
+			break
+		}
 	}
-	for i := 0; i < len(extents) && !isCached; i++ {
-		_ = unix.Madvise(getPages(extents[i]), unix.MADV_WILLNEED) // A hint that is refused changes no result.
+	if uncachedAt := f.uncachedAt.Load(); uncachedAt == nil || len(extents) < 2 || time.Since(*uncachedAt) > uncachedDuration {
+		return
+	}
+	for _, extent := range extents {
+		_ = unix.Madvise(getPages(extent), unix.MADV_WILLNEED) // A hint that is refused changes no result.
 	}
 }
 
