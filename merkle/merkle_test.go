@@ -149,7 +149,7 @@ func FuzzMultiproof(f *testing.F) {
 }
 
 func TestGroupProverEqualsWholeTrees(t *testing.T) {
-	for _, size := range []treehash.GroupSize{4, 8} {
+	for _, size := range []treehash.GroupSize{1, 2, 4, 8} {
 		requireGroupProofs(t, size)
 	}
 }
@@ -159,7 +159,7 @@ func requireGroupProofs(t *testing.T, size treehash.GroupSize) {
 	var prover treehash.GroupProver
 	for _, maxIndexCount := range []int{200, 1, 3} {
 		var trees []treehash.PartialTree
-		var knownLeaves, expectedRoots []common.Hash
+		var knownLeaves, expectedTops []common.Hash
 		var expectedProofs []byte
 		for leafCount := 1; leafCount <= 200; leafCount++ {
 			tree, leaves := buildTree(leafCount)
@@ -170,15 +170,16 @@ func requireGroupProofs(t *testing.T, size treehash.GroupSize) {
 			slices.Sort(indexes)
 			for leafIndex, leaf := range leaves {
 				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/int(size) == leafIndex/int(size) }) {
-					knownLeaves = append(knownLeaves, leaf)
+					if knownLeaves = append(knownLeaves, leaf); leafIndex%int(size) == 0 {
+						expectedTops = append(expectedTops, tree.GetGroupTops(size)[leafIndex/int(size)])
+					}
 				}
 			}
 			trees = append(trees, treehash.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes, UpperNodes: tree.GetUpperNodes(size)})
-			expectedProofs, expectedRoots = tree.AppendMultiproof(expectedProofs, indexes), append(expectedRoots, tree.Root())
+			expectedProofs = tree.AppendMultiproof(expectedProofs, indexes)
 		}
-		proofs, roots, err := prover.AppendMultiproofs(nil, size, trees, knownLeaves)
-		require.NoError(t, err)
-		require.Equal(t, expectedRoots, roots)
+		proofs, tops := prover.AppendMultiproofs(nil, size, trees, knownLeaves)
+		require.Equal(t, expectedTops, tops)
 		require.Equal(t, expectedProofs, proofs)
 	}
 }

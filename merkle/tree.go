@@ -54,6 +54,14 @@ func (t *Tree) visitSiblings(indexes []uint32, visit func(*common.Hash)) {
 	treehash.VisitSiblings(t.leafCount, indexes, func(depth, index int) { visit(&t.nodes[t.levelStarts[depth]+index]) })
 }
 
+// GetGroupTops returns the top node of each group. The result is valid until the next call of Build.
+func (t *Tree) GetGroupTops(size treehash.GroupSize) []common.Hash {
+	if groupCount := size.CountGroups(t.leafCount); groupCount > 1 {
+		return t.GetUpperNodes(size)[:groupCount]
+	}
+	return t.nodes[max(len(t.nodes)-1, 0):]
+}
+
 // GetUpperNodes returns the levels from that of the groups upward, without the top node. The result is valid until the next call of Build.
 func (t *Tree) GetUpperNodes(size treehash.GroupSize) []common.Hash {
 	end := max(len(t.nodes)-1, 0)

@@ -1,6 +1,7 @@
 package treehash
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -33,56 +34,53 @@ type PartialTree struct {
 	UpperNodes []common.Hash
 }
 
-// GroupProver builds the multiproofs of many partial trees together, so that independent hashes and cache misses overlap.
+// SumPath returns a checksum of the upper nodes in the path of a group, in the tree of groupCount groups.
+func SumPath(upperNodes []common.Hash, groupCount, groupIndex int) (sum uint64) {
+	for width := groupCount; width > 1; width, groupIndex = (width+1)/2, groupIndex/2 {
+		// The last node of an odd level has no sibling. Adding the node itself saves a branch.
+		sum, upperNodes = AddToSum(sum, &upperNodes[min(groupIndex^1, width-1)]), upperNodes[width:]
+	}
+	return sum
+}
+
+// AddToSum extends a checksum, which detects accidental corruption only. Its high bits are the best. It is a stored format.
+func AddToSum(sum uint64, node *common.Hash) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	return (sum + binary.LittleEndian.Uint64(node[:]) + bits.RotateLeft64(binary.LittleEndian.Uint64(node[8:]), 16) +
+		bits.RotateLeft64(binary.LittleEndian.Uint64(node[16:]), 32) + bits.RotateLeft64(binary.LittleEndian.Uint64(node[24:]), 48)) * multiplier
+}
+
+// GroupProver builds the multiproofs of many partial trees together, so that independent hashes overlap.
 // The zero value is ready for use. It belongs to one goroutine.
 type GroupProver struct {
 	// groupIndexes and widths have an element for each group with known leaves: its index in its tree, and its leaf count.
 	groupIndexes []uint32
 	widths       []int
+	// groupEnds has the end of each tree's elements of those.
+	groupEnds []int
 	// levels[depth] concatenates that level of those groups, each padded to the width of a whole group.
-	levels   [MaxDepth][]common.Hash
-	siblings []*common.Hash
-	extents  []treeExtent
-	verifier Batch
+	levels [MaxDepth][]common.Hash
 }
 
-// treeExtent is where one tree's elements of GroupProver end. upperStart is the index of its first sibling from UpperNodes.
-type treeExtent struct{ groupEnd, upperStart int }
-
-// AppendMultiproofs appends the multiproof of each tree, and returns the roots to which they lead, which are valid until the next
-// call. leaves concatenates the known ones of trees. A root authenticates its tree's leaves, leaf count and multiproof.
-func (p *GroupProver) AppendMultiproofs(dst []byte, size GroupSize, trees []PartialTree, leaves []common.Hash) (_ []byte, roots []common.Hash, _ error) {
+// AppendMultiproofs appends the multiproof of each tree, and returns the top node of each group with known leaves, which are valid
+// until the next call. leaves concatenates the known ones of trees.
+func (p *GroupProver) AppendMultiproofs(dst []byte, size GroupSize, trees []PartialTree, leaves []common.Hash) (_ []byte, groupTops []common.Hash) {
 	p.listGroups(size, trees)
 	p.buildLevels(size, leaves)
-	p.siblings = p.siblings[:0]
 	firstGroup := 0
-	for i := range trees {
-		p.extents[i].upperStart = p.addSiblings(size, &trees[i], firstGroup, p.extents[i].groupEnd)
-		firstGroup = p.extents[i].groupEnd
-	}
-	// The copies have a loop of their own, so that their cache misses overlap.
-	start := len(dst)
-	dst = slices.Grow(dst, len(p.siblings)*common.HashLength)[:start+len(p.siblings)*common.HashLength]
-	for i, sibling := range p.siblings {
-		*(*common.Hash)(dst[start+i*common.HashLength:]) = *sibling
-	}
-	clear(p.siblings)
-
-	p.verifier.Reset()
-	tops, firstGroup := p.levels[size.GetDepth()], 0
-	for i, extent := range p.extents {
-		groupCount := uint32(size.CountGroups(int(trees[i].LeafCount)))
-		upperProof := dst[start+extent.upperStart*common.HashLength:]
-		if _, err := p.verifier.Add(groupCount, p.groupIndexes[firstGroup:extent.groupEnd], tops[firstGroup:extent.groupEnd], upperProof); err != nil {
-			return nil, nil, err
+	for i, groupEnd := range p.groupEnds {
+		if len(trees[i].Indexes) == 1 {
+			dst = p.appendPath(dst, size, &trees[i], firstGroup)
+		} else {
+			dst = p.appendMultiproof(dst, size, &trees[i], firstGroup, groupEnd)
 		}
-		p.verifier.tops[i].index, firstGroup = trees[i].LeafCount, extent.groupEnd
+		firstGroup = groupEnd
 	}
-	return dst, p.verifier.ComputeRoots(), nil
+	return dst, p.levels[size.GetDepth()]
 }
 
 func (p *GroupProver) listGroups(size GroupSize, trees []PartialTree) {
-	p.groupIndexes, p.widths, p.extents = p.groupIndexes[:0], p.widths[:0], p.extents[:0]
+	p.groupIndexes, p.widths, p.groupEnds = p.groupIndexes[:0], p.widths[:0], p.groupEnds[:0]
 	depth := size.GetDepth()
 	for _, tree := range trees {
 		for i, index := range tree.Indexes {
@@ -90,7 +88,7 @@ func (p *GroupProver) listGroups(size GroupSize, trees []PartialTree) {
 				p.groupIndexes, p.widths = append(p.groupIndexes, group), append(p.widths, min(int(size), int(tree.LeafCount-group<<depth)))
 			}
 		}
-		p.extents = append(p.extents, treeExtent{groupEnd: len(p.widths)})
+		p.groupEnds = append(p.groupEnds, len(p.widths))
 	}
 }
 
@@ -115,28 +113,46 @@ func (p *GroupProver) buildLevels(size GroupSize, leaves []common.Hash) {
 	}
 }
 
-// addSiblings adds the multiproof of tree, which has the known groups from firstGroup to groupEnd. It returns the index at which
-// the siblings from UpperNodes start.
-func (p *GroupProver) addSiblings(size GroupSize, tree *PartialTree, firstGroup, groupEnd int) (upperStart int) {
+// appendPath is appendMultiproof for one index, which most trees have.
+func (p *GroupProver) appendPath(dst []byte, size GroupSize, tree *PartialTree, group int) []byte {
+	index, width, upperNodes := int(tree.Indexes[0]), int(tree.LeafCount), tree.UpperNodes
+	for depth, stride := 0, int(size); stride > 1; depth, stride, index, width = depth+1, stride/2, index/2, (width+1)/2 {
+		if index^1 < width {
+			dst = appendNode(dst, &p.levels[depth][group*stride|(index^1)&(stride-1)])
+		}
+	}
+	for ; width > 1; upperNodes, index, width = upperNodes[width:], index/2, (width+1)/2 {
+		if index^1 < width {
+			dst = appendNode(dst, &upperNodes[index^1])
+		}
+	}
+	return dst
+}
+
+// appendNode copies without the call that append would make.
+func appendNode(dst []byte, node *common.Hash) []byte {
+	dst = slices.Grow(dst, common.HashLength)[:len(dst)+common.HashLength]
+	copied := *node
+	*(*common.Hash)(dst[len(dst)-common.HashLength:]) = copied
+	return dst
+}
+
+// appendMultiproof appends the multiproof of tree, which has the known groups from firstGroup to groupEnd.
+func (p *GroupProver) appendMultiproof(dst []byte, size GroupSize, tree *PartialTree, firstGroup, groupEnd int) []byte {
 	groupDepth, groupIndexes := size.GetDepth(), p.groupIndexes[firstGroup:groupEnd]
 	level, levelDepth, levelWidth := tree.UpperNodes, groupDepth, size.CountGroups(int(tree.LeafCount))
-	upperStart = len(p.siblings)
 	VisitSiblings(int(tree.LeafCount), tree.Indexes, func(depth, index int) {
 		if shift := groupDepth - depth; shift > 0 {
-			group := 0
-			if len(groupIndexes) > 1 {
-				group, _ = slices.BinarySearch(groupIndexes, uint32(index>>shift))
-			}
-			p.siblings = append(p.siblings, &p.levels[depth][(firstGroup+group)<<shift|index&(1<<shift-1)])
-			upperStart++
+			group, _ := slices.BinarySearch(groupIndexes, uint32(index>>shift))
+			dst = appendNode(dst, &p.levels[depth][(firstGroup+group)<<shift|index&(1<<shift-1)])
 			return
 		}
 		for ; levelDepth < depth; levelDepth++ {
 			level, levelWidth = level[levelWidth:], (levelWidth+1)/2
 		}
-		p.siblings = append(p.siblings, &level[index])
+		dst = appendNode(dst, &level[index])
 	})
-	return upperStart
+	return dst
 }
 
 // resizeSlice returns length elements of unspecified value, in the memory of buffer if they fit.

@@ -9,8 +9,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 )
 
-// A filter is a Bloom filter of one word. A subject filter has the bits of hashSubject for each subject in any slot of its events,
-// and an emitter filter those of hashEmitter for each contract and topic 0.
+// A filter is a Bloom filter of one word. A subject filter has bits for each subject in any slot of its events, an emitter filter
+// for each contract and topic 0, and a pair filter for each subject with the contract and topic 0 of its event.
 
 func hashKey(key *[common.AddressLength]byte) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
@@ -22,50 +22,81 @@ func hashKey(key *[common.AddressLength]byte) uint64 {
 // selectBits returns a word with the three bits that the top 18 bits of hash name.
 func selectBits(hash uint64) uint64 { return 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64) }
 
-func hashSubject(subject *common.Address) uint64 {
-	hash := hashKey((*[common.AddressLength]byte)(subject))
-	return selectBits(hash) | selectBits(hash<<18)
+func selectSubjectBits(subjectHash uint64) uint64 {
+	return selectBits(subjectHash) | selectBits(subjectHash<<18)
 }
 
-func hashEmitter(contract *common.Address, topic0 *common.Hash) uint64 {
-	return selectBits(hashKey((*[common.AddressLength]byte)(contract))) | selectBits(hashKey((*[common.AddressLength]byte)(topic0[:])))
+// emitterHashes has the results of hashKey for a contract and a topic 0.
+type emitterHashes struct{ contract, topic0 uint64 }
+
+func hashEmitter(contract *common.Address, topic0 *common.Hash) emitterHashes {
+	return emitterHashes{hashKey((*[common.AddressLength]byte)(contract)), hashKey((*[common.AddressLength]byte)(topic0[:]))}
+}
+
+func (h emitterHashes) selectEmitterBits() uint64 {
+	return selectBits(h.contract) | selectBits(h.topic0)
+}
+
+func (h emitterHashes) selectPairBits(subjectHash uint64) uint32 {
+	hash := h.contract ^ h.topic0<<10 ^ subjectHash<<36
+	return 1<<(hash>>59) | 1<<(hash>>54%32)
 }
 
 // Query is a scope, with the filter bits of its events. It is immutable.
 type Query struct {
 	scope claim.Scope
-	// subjectBits is zero for a scope without a subject.
+	// subjectBits and each pairBits are zero for a scope without a subject.
 	subjectBits uint64
-	// emitterBits has an element for each contract and topic 0.
-	emitterBits []uint64
+	// emitters has an element for each contract and topic 0.
+	emitters []queryEmitter
+}
+
+type queryEmitter struct {
+	emitterBits uint64
+	pairBits    uint32
 }
 
 // NewQuery returns the query for a valid scope.
 func NewQuery(scope claim.Scope) *Query {
 	termGroups := scope.Filter.Groups()
-	query := &Query{scope: scope, emitterBits: make([]uint64, len(termGroups))}
+	query := &Query{scope: scope, emitters: make([]queryEmitter, len(termGroups))}
+	var subjectHash uint64
 	if scope.Subject != nil {
-		query.subjectBits = hashSubject(scope.Subject)
+		subjectHash = hashKey((*[common.AddressLength]byte)(scope.Subject))
+		query.subjectBits = selectSubjectBits(subjectHash)
 	}
 	for i := range termGroups {
-		query.emitterBits[i] = hashEmitter(&termGroups[i].Contract, &termGroups[i].Topic0)
+		emitter := hashEmitter(&termGroups[i].Contract, &termGroups[i].Topic0)
+		if query.emitters[i].emitterBits = emitter.selectEmitterBits(); scope.Subject != nil {
+			query.emitters[i].pairBits = emitter.selectPairBits(subjectHash)
+		}
 	}
 	return query
 }
 
-// appendCandidates appends the groups of the block at height that may have the query's subject within its range.
-func (q *Query) appendCandidates(dst []Location, size treehash.GroupSize, height uint64, filters []byte) []Location {
-	previous := -1
-	for offset := 0; offset+filterSize <= len(filters); offset += filterSize {
-		if q.subjectBits&^binary.LittleEndian.Uint64(filters[offset:]) != 0 {
-			continue
-		}
-		firstLogIndex := offset / filterSize * eventsPerFilter &^ int(size-1)
-		if firstLogIndex != previous && q.overlapsGroup(height, uint32(firstLogIndex), uint32(firstLogIndex)+uint32(size)) {
-			dst, previous = append(dst, Location{Height: height, FirstLogIndex: firstLogIndex, Size: size}), firstLogIndex
+// appendCandidates appends the groups of a block that may have the query's subject within its range.
+func (q *Query) appendCandidates(dst []candidate, size treehash.GroupSize, blockIndex int, height uint64, searched *table) []candidate {
+	depth, nextGroup := size.GetDepth(), 0
+	for filterIndex := q.findFilter(searched.filters, 0); filterIndex >= 0; filterIndex = q.findFilter(searched.filters, filterIndex+1) {
+		endGroup := min(size.CountGroups((filterIndex+1)*eventsPerFilter), len(searched.entries))
+		for nextGroup = max(nextGroup, filterIndex*eventsPerFilter>>depth); nextGroup < endGroup; nextGroup++ {
+			if q.overlapsGroup(height, uint32(nextGroup<<depth), uint32((nextGroup+1)<<depth)) {
+				dst = append(dst, candidate{blockIndex: blockIndex, groupIndex: nextGroup})
+			}
 		}
 	}
 	return dst
+}
+
+// findFilter returns the index of the first subject filter from firstIndex that has the query's bits, or -1.
+func (q *Query) findFilter(filters []byte, firstIndex int) int {
+	bits := q.subjectBits
+	for unread := filters[firstIndex*filterSize:]; len(unread) >= filterSize; unread = unread[filterSize:] {
+		if bits&^binary.LittleEndian.Uint64(unread) == 0 {
+			return (len(filters) - len(unread)) / filterSize
+		}
+	}
+	return -1
 }
 
 // overlapsGroup reports whether the query's range has a part of a group, in a block of the query.
@@ -75,10 +106,11 @@ func (q *Query) overlapsGroup(height uint64, firstLogIndex, endLogIndex uint32) 
 		(height != scope.ThroughHeight || scope.EndLogIndex == 0 || firstLogIndex < scope.EndLogIndex)
 }
 
-// mayHaveEmitter is false only if the group of filter has no event of the query's contracts and topics.
-func (q *Query) mayHaveEmitter(filter uint64) bool {
-	for _, bits := range q.emitterBits {
-		if bits&^filter == 0 {
+// mayMatchGroup is false only if the group has no event with one of the query's contracts and topics, and with its subject.
+func (q *Query) mayMatchGroup(group *entry) bool {
+	emitterFilter, pairFilter := binary.LittleEndian.Uint64(group[:]), binary.LittleEndian.Uint32(group[pairFilterOffset:])
+	for _, emitter := range q.emitters {
+		if emitter.emitterBits&^emitterFilter|uint64(emitter.pairBits&^pairFilter) == 0 {
 			return true
 		}
 	}

@@ -1,12 +1,12 @@
 // Package groups proves members without reading or hashing their whole blocks.
 //
-// A group is 4 or 8 consecutive events. Each block has a stored table: its events root, the nodes of its tree from the groups
+// A group is 2, 4 or 8 consecutive events. Each block has a stored table: its events root, the nodes of its tree from the groups
 // upward, Bloom filters of its events, and for each group a cursor with which the chain reads it. A proof reads only the groups
 // that may hold a member.
 //
-// A table's root is compared with the header when the table is computed. Nothing else in it is trusted: every proof must lead
-// from its events to that root, and have as many members as the index counts. Otherwise the table is computed again from its
-// block. journal/proving.md and journal/proving-cost.md have the alternatives.
+// A table's root is compared with the header when the table is computed. Nothing in it is trusted later: the events and siblings of
+// every proof must match a checksum of their group, and a block must have as many members as the index counts. Otherwise the table is
+// computed again from its block. journal/proving.md and journal/proving-cost.md have the alternatives.
 package groups
 
 import (
@@ -39,7 +39,7 @@ const BatchSize = 1 << 14
 const (
 	// formatFile holds a format. A directory without it has format 1.
 	formatFile    = "format.json"
-	formatVersion = 2
+	formatVersion = 3
 )
 
 type format struct {
@@ -120,8 +120,8 @@ func (s *Store) openTables() (err error) {
 	if err := statefile.Load(filepath.Join(s.directory, formatFile), &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if s.groupSize = stored.GroupSize; stored.Version != formatVersion || s.groupSize != smallGroupSize && s.groupSize != largeGroupSize {
-		return fmt.Errorf("they have format %d; expected %d with groups of %d or %d", stored.Version, formatVersion, smallGroupSize, largeGroupSize)
+	if s.groupSize = stored.GroupSize; stored.Version != formatVersion || s.groupSize < minGroupSize || maxGroupSize%s.groupSize != 0 {
+		return fmt.Errorf("they have format %d; expected %d with a power of two from %d to %d as the group size", stored.Version, formatVersion, minGroupSize, maxGroupSize)
 	}
 	if s.tables, err = recordlog.Open(s.directory, s.headers.Source().FirstHeight); err != nil {
 		return err
@@ -150,7 +150,7 @@ func (s *Store) checkLastTable() error {
 func (s *Store) checkRoots(heights []uint64, tables [][]byte) error {
 	roots := make([]common.Hash, len(tables))
 	for i, encoded := range tables {
-		copy(roots[i][:], encoded[min(rootOffset, len(encoded)):])
+		roots[i] = getRoot(encoded)
 	}
 	return s.headers.CheckEventsRoots(heights, roots)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
+	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
@@ -145,6 +146,13 @@ func TestProofsReadNoWholeBlock(t *testing.T) {
 	require.NoError(t, f.Build(t.Context(), sourcetest.IgnoreProgress))
 	f.requireProofsFromTables(t)
 	require.Less(t, f.getDataSize(t), smallGroupBytes*2/3)
+}
+
+func TestGroupsAreTheSmallestThatFit(t *testing.T) {
+	const blockCount, eventCount = 40e6, 3e9
+	for shardCount, expectedSize := range map[uint64]treehash.GroupSize{1: 8, 8: 4, 16: 2, 64: 2} {
+		require.Equal(t, expectedSize, groups.SelectGroupSize(blockCount/shardCount, eventCount/shardCount), "%d shards", shardCount)
+	}
 }
 
 // The files of format 1 are a record log without format.json.

@@ -67,6 +67,20 @@ func BenchmarkProver(b *testing.B) {
 			b.ReportMetric(float64(statement.ThroughHeight), "through-height")
 		}
 	})
+	// Unlike a repeated claim of a busy wallet, these miss the processor's caches, and have about one member in a block.
+	b.Run("distinct wallets", func(b *testing.B) {
+		const firstRank, rankCount = 500, 4000
+		var claimCount, memberCount int
+		for ; b.Loop(); claimCount++ {
+			statement := claim.Claim{Scope: scope}
+			statement.Subject = new(chain.Wallet(firstRank + claimCount%rankCount))
+			_, err := measured.CompleteClaim(b.Context(), &statement, true)
+			require.NoError(b, err)
+			memberCount += int(statement.MemberCount)
+		}
+		b.ReportMetric(float64(memberCount)/float64(claimCount), "members")
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(memberCount), "ns/member")
+	})
 	b.Run("omission", func(b *testing.B) {
 		for b.Loop() {
 			proofs, err := measured.FindOmissions(b.Context(), scope, scope.ThroughHeight, nil)
