@@ -23,7 +23,9 @@ type Chain struct {
 	Name string
 	// RegistryURLs are the client URLs of the current replicas. If it is empty, those of Genesis apply.
 	RegistryURLs []string
-	Genesis      *Genesis
+	// PortOffset is the difference between a port of this chain and the same port of the first chain, on any host.
+	PortOffset int
+	Genesis    *Genesis
 }
 
 // chainsDocument is the JSON form of a deployment's chains, the file chains.json.
@@ -35,6 +37,7 @@ type chainsDocument struct {
 type chainDocument struct {
 	Name         string          `json:"name"`
 	RegistryURLs []string        `json:"registry_urls,omitempty"`
+	PortOffset   int             `json:"port_offset,omitempty"`
 	Genesis      json.RawMessage `json:"genesis"`
 }
 
@@ -138,7 +141,7 @@ func ParseChains(content []byte) (chains []Chain, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("genesis of chain %.40q: %w", entry.Name, err)
 		}
-		chains = append(chains, Chain{Name: entry.Name, RegistryURLs: entry.RegistryURLs, Genesis: initial})
+		chains = append(chains, Chain{Name: entry.Name, RegistryURLs: entry.RegistryURLs, PortOffset: entry.PortOffset, Genesis: initial})
 	}
 	if err := ValidateChains(chains); err != nil {
 		return nil, err
@@ -157,7 +160,7 @@ func EncodeChains(chains []Chain) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("genesis of chain %s: %w", chain.Name, err)
 		}
-		encoded.Chains = append(encoded.Chains, chainDocument{chain.Name, chain.RegistryURLs, initial})
+		encoded.Chains = append(encoded.Chains, chainDocument{chain.Name, chain.RegistryURLs, chain.PortOffset, initial})
 	}
 	content, err := json.MarshalIndent(encoded, "", "  ")
 	return append(content, '\n'), err

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"net"
 	"net/url"
+	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -127,6 +129,24 @@ func (r Replica) Validate() error {
 		return fmt.Errorf("replica %d: %w", r.ID, err)
 	}
 	return nil
+}
+
+// ShiftPorts returns r with offset added to the port of both addresses.
+func (r Replica) ShiftPorts(offset int) (Replica, error) {
+	clientURL, err := ParseURL(r.ClientURL)
+	if err != nil || offset == 0 {
+		return r, err
+	}
+	for _, address := range []*string{&r.PeerAddress, &clientURL.Host} {
+		host, portText, _ := net.SplitHostPort(*address)
+		port, err := strconv.Atoi(portText)
+		if port += offset; err != nil || port < 1 || port > math.MaxUint16 {
+			return r, fmt.Errorf("replica %d: address %q must have a port that stays between 1 and %d with an offset of %d", r.ID, *address, math.MaxUint16, offset)
+		}
+		*address = net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	r.ClientURL = clientURL.String()
+	return r, nil
 }
 
 // ToProto returns the API form of r.

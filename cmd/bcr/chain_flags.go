@@ -1,12 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
 
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
 )
 
 // loadChains returns the chain that --chain names, or else every chain of --genesis. BCR_CHAIN has no effect, so that a
@@ -68,8 +68,21 @@ func (f *connectionFlags) splitByChain() (split []connectionFlags, _ error) {
 	}
 	for _, chain := range chains {
 		selected := *f
-		selected.chainName = cmp.Or(f.chainName, chain.Name)
+		selected.chainName = chain.Name
 		split = append(split, selected)
 	}
 	return split, nil
+}
+
+// selectLayout returns the flags for a chain of a cluster directory. --registry applies to the first chain.
+func (f *connectionFlags) selectLayout(chain provision.Chain) *connectionFlags {
+	selected := &connectionFlags{genesisPath: chain.Layout.GenesisPath()}
+	if chain.Layout == chain.Layout.GetRoot() {
+		selected.registryURLs = f.registryURLs
+	}
+	// Unlike the genesis, the replica directories include the replicas that were added later.
+	if replicas, err := chain.Layout.ListReplicas(); err == nil && len(selected.registryURLs) == 0 && chain.Layout.HasSeveralChains() {
+		selected.registryURLs = (&genesis.Genesis{Replicas: replicas}).ListClientURLs()
+	}
+	return selected
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -41,7 +43,22 @@ func (f *clusterFlags) readToken() (string, error) {
 	if f.tokenPath == "" {
 		return "", errors.New("set --token-file or BCR_TOKEN_FILE to the operator.token file that bcr init wrote")
 	}
-	return provision.ReadOperatorToken(f.tokenPath)
+	config, err := f.getClientConfig()
+	if err != nil {
+		return "", err
+	}
+	token, err := provision.ReadChainToken(f.tokenPath, config.RegistryID)
+	if err != nil || f.genesisPath == "" {
+		return token, err
+	}
+	// A copy of the file from before a chain was added has one token, and does not name its registry.
+	chains, err := genesis.LoadChains(f.genesisPath)
+	for _, other := range chains {
+		if other.Genesis.RegistryID != config.RegistryID && other.Genesis.OperatorTokenHash == sha256.Sum256([]byte(token)) {
+			return "", fmt.Errorf("%s has only the token of chain %s: use the current operator.token of the cluster directory", f.tokenPath, other.Name)
+		}
+	}
+	return token, err
 }
 
 // newOperatorClient returns a client, and the token that its administrative calls need.
@@ -108,7 +125,7 @@ func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, layout := range provision.FindLayouts(flags.genesisPath, flags.tokenPath) {
+			for _, layout := range provision.FindChainLayouts([32]byte{}, flags.genesisPath, flags.tokenPath) {
 				if err := provision.RecordStart(layout, id); err != nil {
 					fmt.Fprintf(command.ErrOrStderr(), "%s does not record the new member; make it writable, and repeat the command: %v\n", layout, err)
 				}

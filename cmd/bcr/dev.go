@@ -46,9 +46,27 @@ In another terminal:
 Each replica URL also serves the explorer. The cluster is ready; press Ctrl-C to stop it.
 `
 
+const devChainInstructions = `
+logs:       %[1]s
+funded key: %[2]s (%[3]s)
+
+In another terminal:
+
+  export BCR_GENESIS=%[4]q
+  export BCR_KEY=%[2]q
+  export BCR_TOKEN_FILE=%[5]q
+  bcr cluster status
+  bcr claim submit --chain %[6]s --wallet %[3]s --wait
+  bcr verdict --wallet %[3]s
+  bcr series add --first-height 0
+
+Each replica URL also serves the explorer. The cluster is ready; press Ctrl-C to stop it.
+`
+
 func newDevCommand() *cobra.Command {
 	var config devnet.Config
 	var extraEventsPath string
+	var chainTexts []string
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run five hosts, each with every role, as separate processes on loopback",
@@ -56,6 +74,7 @@ func newDevCommand() *cobra.Command {
 
 A host has an attestor, a source, a replica, an index server, a keeper and a watcher, and each threshold is a majority.
 With --source-dir, a JSON-RPC endpoint or a preset other than small, the chain is stored once: a single source holds every attestor key.
+With --chain, the hosts run a registry for each of several simulated chains. A later run can add one.
 
 The data is kept across restarts. The hosts, ports and sweep threshold are fixed by the first run.`,
 		Args: cobra.NoArgs,
@@ -64,7 +83,11 @@ The data is kept across restarts. The hosts, ports and sweep threshold are fixed
 				config.SourceArgs = append(config.SourceArgs, "--extra-events", extraEventsPath)
 			}
 			config.RequiresBasePort = command.Flags().Changed("base-port") && config.PreferredBasePort != 0
-			return runDevCluster(command, config)
+			chains, err := parseChainDefinitions(chainTexts, true)
+			if err != nil {
+				return fmt.Errorf("--chain: %w", err)
+			}
+			return runDevClusters(command, config, chains)
 		},
 	}
 	flags := command.Flags()
@@ -75,14 +98,16 @@ The data is kept across restarts. The hosts, ports and sweep threshold are fixed
 	flags.IntVar(&config.GatewayCount, "gateways", 0, "number of gateway processes")
 	flags.IntVar(&config.SweepThreshold, "sweep-threshold", 0, "designated watchers that must pass a claim before it is final (default: a majority)")
 	flags.IntVar(&config.PreferredBasePort, "base-port", 7400, "first of 200 consecutive `port`s, or 0 for any free range; only the default is replaced if one is taken")
+	flags.StringArrayVar(&chainTexts, "chain", nil, "one of several simulated chains: ethereum, optimism, base, arbitrum or `NAME,id=ID` (repeatable)")
 	flags.StringVar(&config.Preset, "preset", "", "simulated chain: small (default), medium or full")
 	flags.StringVar(&config.SourceDirectory, "source-dir", "", "existing source `directory` to serve, such as one from bcr source import")
 	flags.StringVar(&extraEventsPath, "extra-events", "", "JSON Lines `file` of events to add to the simulated chain")
 	flags.StringArrayVar(&config.SourceArgs, "source-arg", nil, "`argument` for bcr source serve, such as --block-interval=200ms (repeatable)")
+	command.MarkFlagsMutuallyExclusive("chain", "source-dir")
 	return command
 }
 
-func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
+func runDevClusters(command *cobra.Command, config devnet.Config, chains []chainDefinition) (err error) {
 	if config.Binary, err = os.Executable(); err != nil {
 		return err
 	}
@@ -99,11 +124,44 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	}
 	applyDevDefaults(command, &config)
 	fmt.Fprintln(command.OutOrStdout(), "Starting a cluster in", config.Directory)
-	cluster, err := devnet.Start(command.Context(), config)
+	deployment, err := startDevClusters(command.Context(), config, chains)
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
+	defer deployment.Close()
+	for _, cluster := range deployment.Clusters {
+		waitForDevCluster(command, cluster)
+	}
+	select {
+	case <-command.Context().Done():
+		return nil
+	default:
+	}
+	if len(deployment.Clusters) > 1 {
+		err = printDevChainInstructions(command.OutOrStdout(), deployment)
+	} else {
+		err = printDevInstructions(command.OutOrStdout(), deployment.Clusters[0])
+	}
+	if err == nil {
+		<-command.Context().Done()
+	}
+	return err
+}
+
+func startDevClusters(ctx context.Context, config devnet.Config, definitions []chainDefinition) (*devnet.Deployment, error) {
+	if len(definitions) == 0 && !provision.Layout(config.Directory).HasSeveralChains() {
+		cluster, err := devnet.Start(ctx, config)
+		return &devnet.Deployment{Clusters: []*devnet.Cluster{cluster}}, err
+	}
+	var chains []devnet.Chain
+	for _, definition := range definitions {
+		chains = append(chains, devnet.Chain{Name: definition.name, ID: definition.id})
+	}
+	return devnet.StartChains(ctx, config, chains...)
+}
+
+// waitForDevCluster waits until claims can be prepared and verdicts are current, or reports why they are not.
+func waitForDevCluster(command *cobra.Command, cluster *devnet.Cluster) {
 	indexCtx, cancel := context.WithTimeout(command.Context(), devIndexTimeout)
 	defer cancel()
 	if err := cluster.WaitForSourceIndexes(indexCtx); err != nil && command.Context().Err() == nil {
@@ -111,25 +169,16 @@ func runDevCluster(command *cobra.Command, config devnet.Config) (err error) {
 	}
 	seriesCtx, cancel := context.WithTimeout(command.Context(), devSeriesTimeout)
 	defer cancel()
-	if err = cluster.WaitForSeries(seriesCtx); err == nil && len(cluster.Keepers) > 0 {
+	err := cluster.WaitForSeries(seriesCtx)
+	if err == nil && len(cluster.Keepers) > 0 {
 		// Imported blocks are old, and no waiting changes that.
 		_, err = cluster.WaitForHealth(seriesCtx, func(health *bcrv1.Health) bool {
 			return health.GetBlockingLink() == "" || health.GetBlockingLink() == "chain"
 		})
 	}
-	select {
-	case <-command.Context().Done():
-		return nil
-	default:
-	}
-	if err != nil {
+	if err != nil && command.Context().Err() == nil {
 		fmt.Fprintln(command.ErrOrStderr(), "Verdicts are not current yet:", err)
 	}
-	if err := printDevInstructions(command.OutOrStdout(), cluster); err != nil {
-		return err
-	}
-	<-command.Context().Done()
-	return nil
 }
 
 // applyDevDefaults chooses between hosts and a single source, and sets the counts that the command line leaves open.
@@ -166,5 +215,20 @@ func printDevInstructions(output io.Writer, cluster *devnet.Cluster) error {
 	}
 	_, err = fmt.Fprintf(output, devInstructions, cluster.SourceURL, strings.Join(cluster.ListClientURLs(), " "),
 		cluster.LogDirectory(), keyPath, account, cluster.Layout.GenesisPath(), strings.Join(cluster.SourceURLs, " "), gatewayExport)
+	return err
+}
+
+func printDevChainInstructions(output io.Writer, deployment *devnet.Deployment) error {
+	root := deployment.Clusters[0].Layout
+	account, err := provision.EnsureAccountKey(root.FundedKeyPath())
+	if err != nil {
+		return err
+	}
+	var logDirectories []string
+	for i, cluster := range deployment.Clusters {
+		fmt.Fprintf(output, "\nchain:      %s\nsources:    %s\nreplicas:   %s\n", deployment.Names[i], strings.Join(cluster.SourceURLs, " "), strings.Join(cluster.ListClientURLs(), " "))
+		logDirectories = append(logDirectories, cluster.LogDirectory())
+	}
+	_, err = fmt.Fprintf(output, devChainInstructions, strings.Join(logDirectories, " "), root.FundedKeyPath(), account, deployment.Path, root.OperatorTokenPath(), deployment.Names[1])
 	return err
 }

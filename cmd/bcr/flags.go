@@ -28,9 +28,13 @@ type connectionFlags struct {
 }
 
 func (f *connectionFlags) bindFlags(command *cobra.Command) {
-	flags := command.PersistentFlags()
-	flags.StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file`, or the chains.json of several chains (BCR_GENESIS)")
-	flags.StringVar(&f.chainName, "chain", "", "`name` or id of one chain of a chains.json (BCR_CHAIN, for a command that needs one)")
+	f.bindGenesis(command)
+	command.PersistentFlags().StringVar(&f.chainName, "chain", "", "`name` or id of one chain of a chains.json (BCR_CHAIN, for a command that needs one)")
+}
+
+// bindGenesis is bindFlags for a command that always acts on every chain.
+func (f *connectionFlags) bindGenesis(command *cobra.Command) {
+	command.PersistentFlags().StringVar(&f.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "the registry's genesis `file`, or the chains.json of several chains (BCR_GENESIS)")
 	f.bindRegistry(command)
 }
 

@@ -43,9 +43,11 @@ func newInitCommand() *cobra.Command {
 		Long: `Write a new registry's genesis, keys and certificates, and each host's files.
 
 With --simulated or --rpc-urls-file, every host runs every role, each threshold is a majority, and DIRECTORY/hosts/NAME gets
-that host's systemd units, configuration and keys. With --source, you run that source yourself, and get only the replica directories.`,
+that host's systemd units, configuration and keys. With --source, you run that source yourself, and get only the replica directories.
+With --chain, the hosts run a registry for each chain, with the same keys, and DIRECTORY/chains.json describes all of them.`,
 		Example: `  bcr init --dir cluster --hosts bcr1,bcr2,bcr3,bcr4,bcr5 --rpc-urls-file endpoints.txt --chain-id 1
   bcr init --dir cluster --hosts bcr1,bcr2,bcr3,bcr4,bcr5 --simulated
+  bcr init --dir cluster --hosts bcr1,bcr2,bcr3,bcr4,bcr5 --chain ethereum,rpc-urls-file=ethereum.txt --chain base,rpc-urls-file=base.txt
   bcr init --dir cluster --source source/source.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -70,67 +72,78 @@ that host's systemd units, configuration and keys. With --source, you run that s
 	command.PersistentFlags().StringVar((*string)(&layout), "dir", "", "cluster `directory` (required)")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	options.bindFlags(command)
-	command.AddCommand(newInitHostsCommand(&layout), newInitReplicaCommand(&layout), newInitCertificateCommand(&layout), newInitGatewayCommand(&layout))
+	command.AddCommand(newInitHostsCommand(&layout), newInitChainCommand(&layout), newInitReplicaCommand(&layout), newInitCertificateCommand(&layout), newInitGatewayCommand(&layout))
 	serializeCommands(&layout, command.Commands()...)
 	return command
 }
 
 func (f *initFlags) initializeCluster(command *cobra.Command, layout provision.Layout, descriptor source.Descriptor) error {
-	config, err := f.buildConfig(descriptor)
+	config, err := f.buildConfig(command, descriptor, f.listReplicas())
 	if err != nil {
 		return err
 	}
-	config.Series = f.listSeries(command, config)
 	if config.Designated, err = provision.EnsureDesignatedKeys(layout, f.keeperCount); err != nil {
 		return err
 	}
 	document, err := provision.InitializeCluster(layout, config)
-	if err != nil {
-		return err
+	if err == nil {
+		printCluster(command, layout, document)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "registry id:    %s\ngenesis:        %s\noperator token: %s\nfunded key:     %s\n",
-		document.RegistryID, layout.GenesisPath(), layout.OperatorTokenPath(), layout.FundedKeyPath())
+	return err
+}
+
+func printCluster(command *cobra.Command, layout provision.Layout, document *genesis.Genesis) {
+	output, isFirstChain := command.OutOrStdout(), layout == layout.GetRoot()
+	fmt.Fprintf(output, "registry id:    %s\ngenesis:        %s\n", document.RegistryID, layout.GenesisPath())
+	if isFirstChain {
+		fmt.Fprintf(output, "operator token: %s\nfunded key:     %s\n", layout.OperatorTokenPath(), layout.FundedKeyPath())
+	}
 	printInitialSeries(command, document.Series)
-	for i, keeper := range config.Designated.Keepers {
-		fmt.Fprintf(command.OutOrStdout(), "keeper %d:       %s (%s)\n", i+1, layout.KeeperKeyPath(i+1), keeper)
+	for i := 0; i < len(document.DesignatedAccounts.Keepers) && isFirstChain; i++ {
+		fmt.Fprintf(output, "keeper %d:       %s (%s)\n", i+1, layout.KeeperKeyPath(i+1), document.DesignatedAccounts.Keepers[i])
 	}
 	for _, replica := range document.Replicas {
 		printReplicaDirectory(command, layout, replica)
 	}
-	return nil
 }
 
 func (f *initFlags) bindFlags(command *cobra.Command) {
-	flags, limits := command.Flags(), claim.DefaultLimits()
+	flags := command.Flags()
 	flags.StringVar(&f.descriptorPath, "source", "", "the source.json `file` of a source that you run yourself")
 	flags.IntVar(&f.replicaCount, "replicas", provision.DefaultReplicaCount, "number of replicas on loopback, with consecutive ports")
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "DNS `names` or IP addresses, one for each replica")
 	flags.Uint16Var(&f.clientPort, "client-port", 7401, "`port` of the API")
 	flags.Uint16Var(&f.peerPort, "peer-port", 7501, "`port` for connections between replicas")
-	flags.Uint64Var(&f.config.FundedBalance, "funded-balance", provision.DefaultFundedBalance, "`amount` for the account of funded.key")
-	flags.StringToStringVar(&f.balances, "balance", nil, "another funded account, as `ADDRESS=AMOUNT` (repeatable)")
-	flags.Uint64Var(&f.config.Limits.MinBond, "min-bond", limits.MinBond, "smallest bond `amount`")
-	flags.DurationVar(&f.minWindow, "min-window", time.Duration(limits.MinWindowMs)*time.Millisecond, "shortest challenge window")
-	flags.DurationVar(&f.maxWindow, "max-window", time.Duration(limits.MaxWindowMs)*time.Millisecond, "longest challenge window")
 	flags.IntVar(&f.config.WatcherCount, "watchers", provision.DefaultWatcherCount, "number of designated watchers whose keys are generated")
 	flags.StringSliceVar(&f.watcherAddresses, "watcher-address", nil, "`addresses` of designated watchers that have their own keys")
-	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final; a majority where every host runs every role")
 	flags.IntVar(&f.keeperCount, "keepers", provision.DefaultKeeperCount, "number of designated keepers whose keys are generated")
-	flags.Uint64Var(&f.config.KeeperBalance, "keeper-balance", 0, "`amount` for each keeper (default: a million bonds of the series)")
-	flags.Uint64Var(&f.seriesBond, "series-bond", provision.DefaultSeriesBond, "bond `amount` of each claim of the never-liquidated series")
-	flags.DurationVar(&f.seriesWindow, "series-window", 0, "challenge window of each claim of the series (default: --min-window)")
-	flags.Uint64Var(&f.seriesFirstHeight, "series-first-height", 0, "`height` at which the series starts (default: the first checkpoint's)")
+	f.bindRegistryFlags(command)
 	f.chain.bindFlags(command)
 	command.MarkFlagsMutuallyExclusive("replicas", "hosts")
 	command.MarkFlagsMutuallyExclusive("watchers", "watcher-address")
 }
 
-func (f *initFlags) buildConfig(descriptor source.Descriptor) (config provision.Config, err error) {
+// bindRegistryFlags binds the flags for the initial state, which apply to each chain.
+func (f *initFlags) bindRegistryFlags(command *cobra.Command) {
+	flags, limits := command.Flags(), claim.DefaultLimits()
+	flags.Uint64Var(&f.config.FundedBalance, "funded-balance", provision.DefaultFundedBalance, "`amount` for the account of funded.key")
+	flags.StringToStringVar(&f.balances, "balance", nil, "another funded account, as `ADDRESS=AMOUNT` (repeatable)")
+	flags.Uint64Var(&f.config.Limits.MinBond, "min-bond", limits.MinBond, "smallest bond `amount`")
+	flags.DurationVar(&f.minWindow, "min-window", time.Duration(limits.MinWindowMs)*time.Millisecond, "shortest challenge window")
+	flags.DurationVar(&f.maxWindow, "max-window", time.Duration(limits.MaxWindowMs)*time.Millisecond, "longest challenge window")
+	flags.IntVar(&f.config.SweepThreshold, "sweep-threshold", provision.DefaultSweepThreshold, "designated watchers that must pass a claim before it is final; a majority where every host runs every role")
+	flags.Uint64Var(&f.config.KeeperBalance, "keeper-balance", 0, "`amount` for each keeper (default: a million bonds of the series)")
+	flags.Uint64Var(&f.seriesBond, "series-bond", provision.DefaultSeriesBond, "bond `amount` of each claim of the never-liquidated series")
+	flags.DurationVar(&f.seriesWindow, "series-window", 0, "challenge window of each claim of the series (default: --min-window)")
+	flags.Uint64Var(&f.seriesFirstHeight, "series-first-height", 0, "`height` at which the series starts; 0 gives every wallet a verdict without a claim of its own (default: the first checkpoint's)")
+}
+
+func (f *initFlags) buildConfig(command *cobra.Command, descriptor source.Descriptor, replicas []genesis.Replica) (config provision.Config, err error) {
 	config = f.config
 	if f.minWindow <= 0 || f.maxWindow <= 0 {
 		return config, fmt.Errorf("--min-window %s and --max-window %s must be positive", f.minWindow, f.maxWindow)
 	}
-	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, f.listReplicas()
+	config.Source, config.Attestors, config.Replicas = descriptor.Source, descriptor.Attestors, replicas
 	config.Limits.MinWindowMs, config.Limits.MaxWindowMs = uint64(f.minWindow.Milliseconds()), uint64(f.maxWindow.Milliseconds())
 	for _, text := range f.watcherAddresses {
 		address, err := hexfield.ParseAddress("--watcher-address", text)
@@ -139,6 +152,7 @@ func (f *initFlags) buildConfig(descriptor source.Descriptor) (config provision.
 		}
 		config.ExternalWatchers, config.WatcherCount = append(config.ExternalWatchers, address), 0
 	}
+	config.Series = f.listSeries(command, config)
 	config.Balances, err = parseBalances(f.balances)
 	return config, err
 }
@@ -159,6 +173,9 @@ func printInitialSeries(command *cobra.Command, series []claim.SeriesDefinition)
 	}
 	for _, definition := range series {
 		fmt.Fprintln(command.OutOrStdout(), "series:        ", display.FormatSeriesDefinition(definition.ToProto()))
+		if definition.FirstHeight == nil {
+			fmt.Fprintln(command.OutOrStdout(), "                A wallet without a claim of its own is UNKNOWN until you run bcr series add --first-height 0.")
+		}
 	}
 }
 
@@ -212,16 +229,20 @@ func newInitReplicaCommand(layout *provision.Layout) *cobra.Command {
 	var replica genesis.Replica
 	command := &cobra.Command{
 		Use:     "replica",
-		Short:   "Write the directory of a replica to add with bcr cluster add",
+		Short:   "Write the directory of a replica to add with bcr cluster add; with several chains, give the first one's ports",
 		Example: "  bcr init replica --dir cluster --id 6 --peer-address bcr6:7501 --client-url https://bcr6:7401",
 		Args:    cobra.NoArgs,
 		PreRunE: requireNamedChain(layout),
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := provision.AddReplica(*layout, replica); err != nil {
+			chains, err := layout.ListChains()
+			if err != nil {
 				return err
 			}
-			printReplicaDirectory(command, *layout, replica)
-			return nil
+			added, err := provision.AddReplicaToChains(*layout, replica)
+			for i := range added {
+				printReplicaDirectory(command, chains[i].Layout, added[i])
+			}
+			return err
 		},
 	}
 	command.Flags().Uint64Var(&replica.ID, "id", 0, "replica `id` that the cluster has never used (required)")

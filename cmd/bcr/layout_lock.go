@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,9 @@ func serializeCommands(layout *provision.Layout, commands ...*cobra.Command) {
 	for _, serialized := range commands {
 		run := serialized.RunE
 		serialized.RunE = func(command *cobra.Command, arguments []string) error {
+			if root := layout.GetRoot(); root != *layout {
+				return fmt.Errorf("--dir %s is one chain of a cluster directory; expected --dir %s", *layout, root)
+			}
 			lock, err := layout.Lock(command.Context(), newWaitReporter(command))
 			if err != nil {
 				return err
@@ -24,9 +28,18 @@ func serializeCommands(layout *provision.Layout, commands ...*cobra.Command) {
 	}
 }
 
+// genesisEditMutex keeps the chains of one command from reporting that they wait for each other.
+var genesisEditMutex sync.Mutex
+
 // editGenesis applies edit to the present content of the --genesis file, which another command may have replaced meanwhile.
 func (f *connectionFlags) editGenesis(command *cobra.Command, edit func(*genesis.Genesis) error) error {
-	return provision.EditGenesis(command.Context(), f.genesisPath, newWaitReporter(command), edit)
+	chain, err := f.loadChain()
+	if err != nil {
+		return err
+	}
+	genesisEditMutex.Lock()
+	defer genesisEditMutex.Unlock()
+	return provision.EditGenesis(command.Context(), f.genesisPath, chain.Name, newWaitReporter(command), edit)
 }
 
 func newWaitReporter(command *cobra.Command) func(provision.Layout) {

@@ -25,6 +25,7 @@ import (
 const (
 	simulatedPollInterval = 20 * time.Millisecond
 	endpointPollInterval  = time.Second
+	imitatedChainFlag     = "imitated-chain-id"
 )
 
 // endpointFlags give the URL of a JSON-RPC endpoint. It often holds an API key, and other users can read a command line.
@@ -90,7 +91,7 @@ func (f *chainFlags) bindFlags(command *cobra.Command) {
 func newShapeFlags(config *simulated.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "simulated chain: seed of its blocks")
-	flags.Uint64Var(&config.ChainID, "imitated-chain-id", config.ChainID, "simulated chain: `id` of the chain that it imitates (default: Ethereum mainnet)")
+	flags.Uint64Var(&config.ChainID, imitatedChainFlag, config.ChainID, "simulated chain: `id` of the chain that it imitates (default: Ethereum mainnet)")
 	flags.Uint64Var(&config.BlockCount, "blocks", config.BlockCount, "simulated chain: `number` of initial blocks, in place of the preset's")
 	flags.Float64Var(&config.EventsPerBlock, "events-per-block", config.EventsPerBlock, "simulated chain: mean `number` of events in a block")
 	flags.IntVar(&config.WalletCount, "wallets", config.WalletCount, "simulated chain: `number` of wallets")
@@ -104,11 +105,9 @@ func newShapeFlags(config *simulated.Config) *pflag.FlagSet {
 func (f *chainFlags) openSource(ctx context.Context, config source.Config) (*source.Source, error) {
 	rpcURL, err := f.endpoint.loadURL()
 	isEVM := rpcURL != "" || evm.HasChain(config.DataDirectory)
-	f.flags.Visit(func(flag *pflag.Flag) {
-		if isEVM && f.simulatedFlags.Lookup(flag.Name) != nil {
-			err = fmt.Errorf("--%s applies only to a simulated chain", flag.Name)
-		}
-	})
+	if name := f.findSimulatedFlag(); isEVM && name != "" {
+		err = fmt.Errorf("--%s applies only to a simulated chain", name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -186,9 +185,7 @@ func (f *chainFlags) resolveDefinition(dataDirectory string) (simulated.Config, 
 // initializeSource is source.Init. If a flag of a simulated chain is set, it also fixes that chain, so that copies of the
 // directory have the same blocks.
 func (f *chainFlags) initializeSource(dataDirectory string, options source.InitOptions) (source.Descriptor, error) {
-	isSimulated := false
-	f.simulatedFlags.VisitAll(func(flag *pflag.Flag) { isSimulated = isSimulated || flag.Changed })
-	if !isSimulated {
+	if f.findSimulatedFlag() == "" {
 		return source.Init(dataDirectory, options)
 	}
 	if options.FirstHeight != 0 || options.ChainID != 0 {
@@ -203,6 +200,16 @@ func (f *chainFlags) initializeSource(dataDirectory string, options source.InitO
 		_, err = simulated.Open(dataDirectory, config, extraEvents, 0)
 	}
 	return descriptor, err
+}
+
+// findSimulatedFlag returns the name of a flag of a simulated chain that is set, or "".
+func (f *chainFlags) findSimulatedFlag() (name string) {
+	f.simulatedFlags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			name = flag.Name
+		}
+	})
+	return name
 }
 
 // resolveConfig applies the flags that are set to the stored configuration, or to the preset if there is none.

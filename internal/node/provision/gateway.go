@@ -52,8 +52,8 @@ func AddGateway(layout Layout, id uint64, clientURL string) error {
 		document.Save(filepath.Join(directory, genesisFile)),
 		issueKeyPair(layout, filepath.Join(directory, peerName), func(authority *pki.Authority) (pki.KeyPair, error) { return authority.IssueGateway(id) }),
 		IssueServerCertificate(layout, filepath.Join(directory, apiName), parsedURL.Hostname()),
-		renderTemplate(filepath.Join(directory, "bcr-gateway.service"), "bcr.service", map[string]string{
-			"Role": "gateway", "Variable": "BCR_GATEWAY_ARGS", "Registry": "", "Arguments": "gateway --data-dir /var/lib/bcr/gateway",
+		renderTemplate(filepath.Join(directory, "bcr-gateway.service"), "bcr.service", unitData{
+			Role: "gateway", Arguments: "gateway --data-dir /var/lib/bcr/gateway", IndexDirectory: "bcr/index",
 		}),
 		filesystem.ReplaceFile(filepath.Join(directory, gatewayFile), append(settings, '\n'), publicFileMode),
 	); err != nil {

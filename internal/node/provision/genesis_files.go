@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -19,14 +20,20 @@ func buildGenesisFiles(layout Layout, edit func(*genesis.Genesis)) (files []file
 	if filesystem.MayExist(layout.joinPath(replicaFile)) {
 		return nil, fmt.Errorf("%s is one replica's directory; expected the cluster directory that bcr init wrote", layout)
 	}
-	nodePaths := layout.listNodePaths(genesisFile)
-	for _, copyPath := range slices.Concat(nodePaths, layout.listHostPaths(installedPaths.Genesis), layout.listHostPaths(path.Join(installedPaths.ReplicaDirectory, genesisFile))) {
+	chain, chainErr := layout.loadChain()
+	copies, copiesErr := layout.loadChainsFileCopies()
+	if err := cmp.Or(chainErr, copiesErr); err != nil {
+		return nil, err
+	}
+	nodePaths, installed := layout.listNodePaths(genesisFile), layout.getInstalledPaths()
+	for _, copyPath := range slices.Concat(nodePaths, layout.listHostPaths(installed.Genesis), layout.listHostPaths(path.Join(installed.ReplicaDirectory, genesisFile))) {
 		other, err := genesis.Load(copyPath)
 		if err != nil {
 			return nil, err
 		}
-		document.MergeRevocations(other)
+		copies = append(copies, other)
 	}
+	chain.mergeRevocations(document, copies...)
 	edit(document)
 	content, err := document.Encode()
 	for _, filePath := range append(nodePaths, layout.GenesisPath()) {
@@ -38,14 +45,32 @@ func buildGenesisFiles(layout Layout, edit func(*genesis.Genesis)) (files []file
 // MergeRevocations gives the genesis files of layout, its replicas and its gateways each other's revocations, and those of
 // copies. It returns the result.
 func MergeRevocations(layout Layout, copies ...*genesis.Genesis) (merged *genesis.Genesis, _ error) {
+	chain, err := layout.loadChain()
+	if err != nil {
+		return nil, err
+	}
 	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) {
-		for _, other := range copies {
-			document.MergeRevocations(other)
-		}
+		chain.mergeRevocations(document, copies...)
 		merged = document
 	})
 	if err != nil {
 		return nil, err
 	}
 	return merged, filesystem.ReplaceFiles(files...)
+}
+
+// buildAllGenesisFiles is buildGenesisFiles for every chain. The root's genesis file is last.
+func buildAllGenesisFiles(root Layout, edit func(Chain, *genesis.Genesis)) (files []filesystem.File, _ error) {
+	chains, err := root.ListChains()
+	if err != nil {
+		return nil, err
+	}
+	for _, chain := range slices.Backward(chains) {
+		edited, err := buildGenesisFiles(chain.Layout, func(document *genesis.Genesis) { edit(chain, document) })
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, edited...)
+	}
+	return files, nil
 }

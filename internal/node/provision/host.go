@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/attestor"
@@ -40,6 +41,8 @@ type HostPaths struct {
 	AttestorKey, RelayKey, WatcherKey, KeeperKey string
 	// RPCURL is the file with the URL of the host's JSON-RPC endpoint. It is empty for a simulated chain.
 	RPCURL string
+	// Chains is the chains.json of the deployment. It is empty if there is one chain.
+	Chains string
 
 	ReplicaDirectory, AttestorDirectory, SourceDirectory, IndexDirectory, WatcherDirectory string
 }
@@ -65,6 +68,9 @@ func (h Host) ListArguments(role Role) []string {
 	if role == Source && len(h.AttestorURLs) > 0 {
 		arguments = append(arguments, "--attestor", strings.Join(h.AttestorURLs, ","))
 	}
+	if role == Node && h.Chains != "" {
+		arguments = append(arguments, "--chains", h.Chains)
+	}
 	if (role == Source || role == Attestor) && h.RPCURL != "" {
 		arguments = append(arguments, "--rpc-url-file", h.RPCURL)
 	}
@@ -83,14 +89,18 @@ func CountMajority(memberCount int) int { return min(memberCount, memberCount/2+
 // GetHostPaths returns the paths in l of the files of the host with that replica id. RPCURL is set if its file exists.
 func (l Layout) GetHostPaths(id int) HostPaths {
 	join := func(format string) string { return l.joinPath(fmt.Sprintf(format, id)) }
+	joinRoot := func(format string) string { return l.GetRoot().joinPath(fmt.Sprintf(format, id)) }
 	paths := HostPaths{
 		Genesis:     l.GenesisPath(),
-		AttestorKey: join("attestor-%d.key"), RelayKey: join("relay-%d.key"), WatcherKey: l.WatcherKeyPath(id), KeeperKey: l.KeeperKeyPath(id),
+		AttestorKey: joinRoot("attestor-%d.key"), RelayKey: joinRoot("relay-%d.key"), WatcherKey: l.WatcherKeyPath(id), KeeperKey: l.KeeperKeyPath(id),
 		ReplicaDirectory: l.ReplicaDirectory(uint64(id)), AttestorDirectory: join("attestor-%d"), SourceDirectory: join("source-%d"),
 		IndexDirectory: join("index-%d"), WatcherDirectory: join("watcher-%d"),
 	}
 	if filesystem.MayExist(l.RPCURLPath(id)) {
 		paths.RPCURL = l.RPCURLPath(id)
+	}
+	if l.HasSeveralChains() {
+		paths.Chains = l.ChainsPath()
 	}
 	return paths
 }
@@ -105,19 +115,20 @@ func (l Layout) SourceDirectory() string { return l.joinPath("source") }
 func (l Layout) HasHosts() bool { return l.CountHosts() > 0 }
 
 // CountHosts returns the number of hosts whose attestor keys are in l.
-func (l Layout) CountHosts() int { return len(l.listPaths("attestor-*" + keyExtension)) }
+func (l Layout) CountHosts() int { return len(l.GetRoot().listPaths("attestor-*" + keyExtension)) }
 
-// InitializeHostSource creates the source in Layout.SourceDirectory. It holds no key: each of hostCount hosts has one
+// InitializeHostSource creates the source in Layout.SourceDirectory. It holds no key: the host of each replica has one
 // attestor key, and a majority of them must sign.
-func InitializeHostSource(layout Layout, hostCount int, options source.InitOptions) (source.Descriptor, error) {
+func InitializeHostSource(layout Layout, replicas []genesis.Replica, options source.InitOptions) (source.Descriptor, error) {
+	hostCount := len(replicas)
 	if hostCount < 1 || hostCount > MaxHostCount {
 		return source.Descriptor{}, fmt.Errorf("there are %d hosts; expected 1 to %d", hostCount, MaxHostCount)
 	}
 	if err := layout.createDirectory(); err != nil {
 		return source.Descriptor{}, err
 	}
-	for id := 1; id <= hostCount; id++ {
-		publicKey, err := ensureAttestorKey(layout.GetHostPaths(id).AttestorKey)
+	for _, replica := range replicas {
+		publicKey, err := ensureAttestorKey(layout.GetHostPaths(int(replica.ID)).AttestorKey)
 		if err != nil {
 			return source.Descriptor{}, err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
-// initialKeyDirectory holds a host's keys as bcr init generated them. A daemon copies its own to installedPaths if that has
+// initialKeyDirectory holds a host's keys as bcr init generated them. A daemon copies its own to its chain's directory if that has
 // none, so an installation never overwrites a key that was replaced on the host.
 const initialKeyDirectory = "/etc/bcr/initial-keys"
 
@@ -26,7 +26,7 @@ func getInitialKeyPath(installedPath string) string {
 func deleteObsoleteKeys(layout Layout, hosts []*InstalledHost) error {
 	for _, host := range hosts {
 		originPaths := layout.GetHostPaths(int(host.Replica.ID)).getKeyPaths()
-		for role, installedPath := range installedPaths.getKeyPaths() {
+		for role, installedPath := range layout.getInstalledPaths().getKeyPaths() {
 			if err := host.withdrawKey(installedPath, originPaths[role]); err != nil {
 				return err
 			}
@@ -36,13 +36,14 @@ func deleteObsoleteKeys(layout Layout, hosts []*InstalledHost) error {
 }
 
 func deleteRemovedReplicaKeys(layout Layout, hosts []*InstalledHost) error {
-	for _, directory := range layout.listHostPaths(installedPaths.ReplicaDirectory) {
+	installedDirectory := layout.getInstalledPaths().ReplicaDirectory
+	for _, directory := range layout.listHostPaths(installedDirectory) {
 		if slices.ContainsFunc(hosts, func(host *InstalledHost) bool {
-			return filepath.Join(host.Directory, installedPaths.ReplicaDirectory) == directory
+			return filepath.Join(host.Directory, installedDirectory) == directory
 		}) {
 			continue
 		}
-		for _, name := range replicaFileNames {
+		for _, name := range layout.listReplicaFileNames() {
 			if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
 				return err
 			}

@@ -52,7 +52,7 @@ type Config struct {
 }
 
 // InitializeCluster writes a new cluster directory, and fails if it already has a genesis file. It uses the account
-// keys that exist in it, and generates the others.
+// keys that exist in it, and generates the others. Within AddChain, it also uses the root's authority and replica keys.
 func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 	// A source of another chain refuses to relay its checkpoints to this registry.
 	config.Source.ChainID = cmp.Or(config.Source.ChainID, ledger.MainnetChainID)
@@ -60,6 +60,9 @@ func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 		return nil, err
 	}
 	authority, err := pki.NewAuthority()
+	if !layout.isRoot() {
+		authority, err = loadAuthority(layout)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -81,22 +84,28 @@ func InitializeCluster(layout Layout, config Config) (*genesis.Genesis, error) {
 	if err := document.Validate(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(
-		filesystem.ReplaceFile(layout.OperatorTokenPath(), []byte(token+"\n"), privateFileMode),
-		writeKeyPair(layout.joinPath(authorityName), authority.KeyPair()),
-		document.Save(layout.GenesisPath()),
-	); err != nil {
+	err = filesystem.ReplaceFile(layout.joinPath(tokenFile), []byte(token+"\n"), privateFileMode)
+	if err == nil && layout.isRoot() {
+		err = writeKeyPair(layout.joinPath(authorityName), authority.KeyPair())
+	}
+	if err != nil {
 		return nil, err
 	}
-	var replicaIDs []uint64
-	for _, replica := range config.Replicas {
-		if err := AddReplica(layout, replica); err != nil {
-			return nil, err
-		}
-		replicaIDs = append(replicaIDs, replica.ID)
+	return document, writeCluster(layout, document)
+}
+
+// writeCluster saves document and the directories of its replicas, and sets its signers.
+func writeCluster(layout Layout, document *genesis.Genesis) (err error) {
+	if err := document.Save(layout.GenesisPath()); err != nil {
+		return err
 	}
-	document.Signers, err = publishSigners(layout, replicaIDs)
-	return document, err
+	for _, replica := range document.Replicas {
+		if err := AddReplica(layout, replica); err != nil {
+			return err
+		}
+	}
+	document.Signers, err = publishSigners(layout, document.Replicas)
+	return err
 }
 
 // createDirectory fails if l holds a registry.

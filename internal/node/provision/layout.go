@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
@@ -30,10 +28,17 @@ const (
 	privateFileMode     = 0o600
 )
 
-// replicaFileNames are the files that AddReplica writes.
-var replicaFileNames = []string{
-	genesisFile, replicaFile, signerKeyFile,
-	peerName + certificateExtension, peerName + keyExtension, apiName + certificateExtension, apiName + keyExtension,
+// The files that AddReplica writes. Only the first chain's replica has those of replicaKeyFileNames.
+var (
+	replicaChainFileNames = []string{genesisFile, replicaFile, peerName + certificateExtension}
+	replicaKeyFileNames   = []string{signerKeyFile, peerName + keyExtension, apiName + certificateExtension, apiName + keyExtension}
+)
+
+func (l Layout) listReplicaFileNames() []string {
+	if l.isRoot() {
+		return slices.Concat(replicaChainFileNames, replicaKeyFileNames)
+	}
+	return replicaChainFileNames
 }
 
 // The subdirectories of a replica's data directory.
@@ -46,30 +51,30 @@ const (
 	ProvenSetDirectory = "proven"
 )
 
-// Layout is the path of a cluster directory. Its methods return the paths in it.
+// Layout is the path of a cluster directory, or of the directory of a further Chain in one. Its methods return the paths in it.
 type Layout string
 
 // GenesisPath returns the path of the public genesis file.
 func (l Layout) GenesisPath() string { return l.joinPath(genesisFile) }
 
 // OperatorTokenPath returns the path of the bearer token for administration.
-func (l Layout) OperatorTokenPath() string { return l.joinPath("operator.token") }
+func (l Layout) OperatorTokenPath() string { return l.GetRoot().joinPath(tokenFile) }
 
 // FundedKeyPath returns the path of the key of the account that genesis funds.
-func (l Layout) FundedKeyPath() string { return l.joinPath("funded" + keyExtension) }
+func (l Layout) FundedKeyPath() string { return l.GetRoot().joinPath("funded" + keyExtension) }
 
 // WatcherKeyPath returns the path of a watcher's key. Watchers are numbered from 1.
 func (l Layout) WatcherKeyPath(number int) string {
-	return l.joinPath(fmt.Sprintf("watcher-%d%s", number, keyExtension))
+	return l.GetRoot().joinPath(fmt.Sprintf("watcher-%d%s", number, keyExtension))
 }
 
 // KeeperKeyPath returns the path of a keeper's key. Keepers are numbered from 1.
 func (l Layout) KeeperKeyPath(number int) string {
-	return l.joinPath(fmt.Sprintf("keeper-%d%s", number, keyExtension))
+	return l.GetRoot().joinPath(fmt.Sprintf("keeper-%d%s", number, keyExtension))
 }
 
 // RelayKeyPath returns the path of the key with which a source relays checkpoints.
-func (l Layout) RelayKeyPath() string { return l.joinPath("relay" + keyExtension) }
+func (l Layout) RelayKeyPath() string { return l.GetRoot().joinPath("relay" + keyExtension) }
 
 // ReplicaDirectory returns the directory that holds everything one replica needs.
 func (l Layout) ReplicaDirectory(id uint64) string { return l.joinPath(fmt.Sprintf("replica-%d", id)) }
@@ -79,28 +84,16 @@ func (l Layout) joinPath(name string) string { return filepath.Join(string(l), n
 // GetDataDirectory returns the subdirectory of a replica directory that holds everything the replica writes.
 func GetDataDirectory(replicaDirectory string) string { return filepath.Join(replicaDirectory, "data") }
 
-// operatorTokenPattern matches the result of crypto/rand.Text, so that no key file is sent as a token.
-var operatorTokenPattern = regexp.MustCompile(`^[A-Z2-7]+$`)
-
-// ReadOperatorToken returns the token in a file that InitializeCluster wrote.
-func ReadOperatorToken(path string) (string, error) {
-	content, err := secret.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("read the operator.token file that bcr init wrote: %w", err)
-	}
-	token := strings.TrimSpace(string(content))
-	if !operatorTokenPattern.MatchString(token) {
-		return "", fmt.Errorf("%s is not the operator.token file that bcr init wrote", path)
-	}
-	return token, nil
+func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
+	return readSplitKeyPair(pathPrefix, pathPrefix)
 }
 
-func readKeyPair(pathPrefix string) (pki.KeyPair, error) {
-	certificate, err := os.ReadFile(pathPrefix + certificateExtension)
+func readSplitKeyPair(certificatePrefix, keyPrefix string) (pki.KeyPair, error) {
+	certificate, err := os.ReadFile(certificatePrefix + certificateExtension)
 	if err != nil {
 		return pki.KeyPair{}, err
 	}
-	key, err := secret.ReadFile(pathPrefix + keyExtension)
+	key, err := secret.ReadFile(keyPrefix + keyExtension)
 	return pki.KeyPair{CertificatePEM: certificate, KeyPEM: key}, err
 }
 
@@ -115,8 +108,11 @@ func listKeyPairFiles(pathPrefix string, pair pki.KeyPair) []filesystem.File {
 	}
 }
 
-// replaceFiles is filesystem.ReplaceFiles for files and the hosts' copies of them, and returns their paths.
-func (l Layout) replaceFiles(files []filesystem.File) (paths []string, _ error) {
+// replaceFiles is filesystem.ReplaceFiles for files, chains.json and the hosts' copies of them, and returns their paths.
+func (l Layout) replaceFiles(files fileBatch) (paths []string, _ error) {
+	if err := files.addChainsFile(l); err != nil {
+		return nil, err
+	}
 	for _, file := range files {
 		paths = append(paths, file.Path)
 	}
@@ -127,8 +123,8 @@ func (l Layout) replaceFiles(files []filesystem.File) (paths []string, _ error) 
 	return append(paths, l.HostsDirectory()), err
 }
 
-// FindLayouts returns the cluster directories that hold one of filePaths.
-func FindLayouts(filePaths ...string) (layouts []Layout) {
+// findLayouts returns the layouts that hold one of filePaths.
+func findLayouts(filePaths ...string) (layouts []Layout) {
 	for _, path := range filePaths {
 		layout := Layout(filepath.Dir(path))
 		if path != "" && filesystem.MayExist(layout.GenesisPath()) && len(layout.listPaths("replica-*/"+replicaFile)) > 0 && !slices.Contains(layouts, layout) {

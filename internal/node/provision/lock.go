@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -25,6 +27,7 @@ var temporarySecretPattern = regexp.MustCompile(`^\..+\.(key|token)\d{8,}$`)
 // has to wait. The lock is on the directory itself, so it adds no file, and ends with the process. Lock deletes the
 // temporary secrets of an earlier holder.
 func (l Layout) Lock(ctx context.Context, reportWait func(Layout)) (*flock.Flock, error) {
+	l = l.GetRoot()
 	lock := flock.New(filepath.Clean(string(l)), flock.SetFlag(os.O_RDONLY))
 	isLocked, err := lock.TryLock()
 	if !isLocked && err == nil {
@@ -42,7 +45,10 @@ func (l Layout) Lock(ctx context.Context, reportWait func(Layout)) (*flock.Flock
 
 // deleteTemporarySecrets deletes the copies of keys and tokens that a killed command was about to rename.
 func (l Layout) deleteTemporarySecrets() error {
-	paths := append(l.listPaths(".*"), l.listNodePaths(".*")...)
+	var paths []string
+	for _, layout := range l.listChainLayouts() {
+		paths = slices.Concat(paths, layout.listPaths(".*"), layout.listNodePaths(".*"))
+	}
 	// An unreadable directory fails the command that needs it.
 	_ = filepath.WalkDir(l.HostsDirectory(), func(path string, _ fs.DirEntry, _ error) error {
 		paths = append(paths, path)
@@ -67,8 +73,9 @@ func (l Layout) CreateAndLock(ctx context.Context, reportWait func(Layout)) (*fl
 	return l.Lock(ctx, reportWait)
 }
 
-// EditGenesis loads, edits and saves the genesis file at path under the lock of its cluster directory, or else of its own directory.
-func EditGenesis(ctx context.Context, path string, reportWait func(Layout), edit func(*genesis.Genesis) error) error {
+// EditGenesis loads, edits and saves a genesis under the lock of its cluster directory, or else of its own directory. path is
+// a genesis.json, or a chains.json with the chain chainName.
+func EditGenesis(ctx context.Context, path, chainName string, reportWait func(Layout), edit func(*genesis.Genesis) error) error {
 	target, err := filepath.EvalSymlinks(path)
 	if err == nil {
 		target, err = filepath.Abs(target)
@@ -78,7 +85,7 @@ func EditGenesis(ctx context.Context, path string, reportWait func(Layout), edit
 	}
 	layout := Layout(filepath.Dir(target))
 	for ancestor := target; ancestor != filepath.Dir(ancestor); ancestor = filepath.Dir(ancestor) {
-		if layouts := FindLayouts(ancestor); len(layouts) > 0 {
+		if layouts := findLayouts(ancestor); len(layouts) > 0 {
 			layout = layouts[0]
 			break
 		}
@@ -88,12 +95,33 @@ func EditGenesis(ctx context.Context, path string, reportWait func(Layout), edit
 		return err
 	}
 	defer lock.Close()
-	document, err := genesis.Load(path)
+	if err := editGenesisFile(path, chainName, edit); err != nil {
+		return err
+	}
+	return WriteChainsFile(layout)
+}
+
+func editGenesisFile(path, chainName string, edit func(*genesis.Genesis) error) error {
+	content, readErr := os.ReadFile(path)
+	chains, parseErr := genesis.ParseChains(content)
+	if err := cmp.Or(readErr, parseErr); err != nil {
+		return fmt.Errorf("genesis file %s: %w", path, err)
+	}
+	chain, err := chains[0], error(nil)
+	if genesis.IsChainsFile(content) {
+		chain, err = genesis.FindChain(chains, chainName)
+	}
+	if err == nil {
+		err = edit(chain.Genesis)
+	}
 	if err != nil {
 		return err
 	}
-	if err := edit(document); err != nil {
+	if !genesis.IsChainsFile(content) {
+		return chain.Genesis.Save(path)
+	}
+	if content, err = genesis.EncodeChains(chains); err != nil {
 		return err
 	}
-	return document.Save(path)
+	return filesystem.ReplaceFile(path, content, publicFileMode)
 }

@@ -137,7 +137,7 @@ func (m Markers) RecordToken(tokenHash common.Hash) error {
 // listMarkers returns the markers of each replica directory in l, including those in the hosts' files, and the ids of l's own.
 func (l Layout) listMarkers(registryID common.Hash) (markers []Markers, ids []uint64, _ error) {
 	ownPaths := l.listPaths("replica-*/" + replicaFile)
-	for index, path := range slices.Concat(ownPaths, l.listHostPaths(filepath.Join(installedPaths.ReplicaDirectory, replicaFile))) {
+	for index, path := range slices.Concat(ownPaths, l.listHostPaths(filepath.Join(l.getInstalledPaths().ReplicaDirectory, replicaFile))) {
 		settings, err := readSettings(path)
 		if err != nil {
 			return nil, nil, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
@@ -22,6 +23,8 @@ type replicaSettings struct {
 	FormatVersion int `json:"format_version"`
 	genesis.Replica
 	RestoredEpoch uint64 `json:"restored_epoch,omitempty"`
+	// SharesKeys means that the directory is PARENT/chains/CHAIN/NAME, and that PARENT/NAME has its keys and API certificate.
+	SharesKeys bool `json:"shares_keys,omitempty"`
 }
 
 func (s replicaSettings) encodeFile() ([]byte, error) {
@@ -56,7 +59,15 @@ func LoadReplica(directory string) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair, err := readKeyPair(filepath.Join(directory, peerName))
+	keyDirectory := directory
+	if settings.SharesKeys {
+		absolute, err := filepath.Abs(directory)
+		if err != nil {
+			return nil, err
+		}
+		keyDirectory = filepath.Join(absolute, "../../..", filepath.Base(absolute))
+	}
+	pair, err := readSplitKeyPair(filepath.Join(directory, peerName), filepath.Join(keyDirectory, peerName))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +81,10 @@ func LoadReplica(directory string) (*Replica, error) {
 	}
 	var signerKey *ecdsa.PrivateKey
 	if document.Signers != nil {
-		if signerKey, err = client.LoadKey(filepath.Join(directory, signerKeyFile)); err != nil {
+		if signerKey, err = client.LoadKey(filepath.Join(keyDirectory, signerKeyFile)); err == nil {
+			signerKey, err = deriveSignerKey(signerKey, identity.Scope)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -78,8 +92,8 @@ func LoadReplica(directory string) (*Replica, error) {
 		Replica:            settings.Replica,
 		Genesis:            document,
 		Identity:           identity,
-		APICertificatePath: filepath.Join(directory, apiName+certificateExtension),
-		APIKeyPath:         filepath.Join(directory, apiName+keyExtension),
+		APICertificatePath: filepath.Join(keyDirectory, apiName+certificateExtension),
+		APIKeyPath:         filepath.Join(keyDirectory, apiName+keyExtension),
 		DataDirectory:      GetDataDirectory(directory),
 		SignerKey:          signerKey,
 		RestoredEpoch:      settings.RestoredEpoch,
@@ -103,39 +117,131 @@ func readSettings(path string) (replicaSettings, error) {
 	return settings, nil
 }
 
-// AddReplica writes the directory of a replica, with certificates from the authority in layout. It fails if
-// that directory exists. It does not change the membership of a running cluster.
+// ListReplicas returns the replicas that have a directory in l and in its root, by ascending id.
+func (l Layout) ListReplicas() (replicas []genesis.Replica, _ error) {
+	for _, path := range l.listPaths("replica-*/" + replicaFile) {
+		settings, err := readSettings(path)
+		if err != nil {
+			return nil, err
+		}
+		if l.isRoot() || filesystem.MayExist(l.GetRoot().ReplicaDirectory(settings.ID)) {
+			replicas = append(replicas, settings.Replica)
+		}
+	}
+	slices.SortFunc(replicas, func(left, right genesis.Replica) int { return cmp.Compare(left.ID, right.ID) })
+	return replicas, nil
+}
+
+// AddReplica writes the directory of a replica of one chain, with certificates from the authority in layout. For the first
+// chain it generates the keys, and fails if the directory exists. It does not change the membership of a running cluster.
 func AddReplica(layout Layout, replica genesis.Replica) error {
 	if err := replica.Validate(); err != nil {
 		return err
 	}
+	document, genesisErr := genesis.Load(layout.GenesisPath())
+	settings, settingsErr := replicaSettings{FormatVersion: replicaFormatVersion, Replica: replica, SharesKeys: !layout.isRoot()}.encodeFile()
+	if err := cmp.Or(genesisErr, settingsErr); err != nil {
+		return err
+	}
+	directory := layout.ReplicaDirectory(replica.ID)
+	writePublicFiles := func() error {
+		return cmp.Or(
+			document.Save(filepath.Join(directory, genesisFile)),
+			copyMarkers(layout, locateMarkers(directory, document.RegistryID, 0), document.RegistryID),
+			filesystem.ReplaceFile(filepath.Join(directory, replicaFile), settings, publicFileMode),
+		)
+	}
+	if !layout.isRoot() {
+		if err := certifySharedPeerKey(layout, replica.ID); err != nil {
+			return err
+		}
+		return writePublicFiles()
+	}
+	if err := filesystem.CreateNewDirectory(directory, directoryMode); err != nil {
+		return err
+	}
+	if err := cmp.Or(generateReplicaKeys(layout, replica), writePublicFiles()); err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	return nil
+}
+
+func generateReplicaKeys(root Layout, replica genesis.Replica) error {
 	clientURL, err := genesis.ParseURL(replica.ClientURL)
 	if err != nil {
 		return err
 	}
-	document, err := genesis.Load(layout.GenesisPath())
-	if err != nil {
-		return err
-	}
-	settings, err := replicaSettings{FormatVersion: replicaFormatVersion, Replica: replica}.encodeFile()
-	if err != nil {
-		return err
-	}
-	directory := layout.ReplicaDirectory(replica.ID)
-	if err := filesystem.CreateNewDirectory(directory, directoryMode); err != nil {
-		return err
-	}
-	issuePeer := func(authority *pki.Authority) (pki.KeyPair, error) { return authority.IssuePeer(replica.ID) }
-	_, signerKeyErr := client.CreateKey(layout.getSignerKeyPath(replica.ID))
-	if err := cmp.Or(
+	directory := root.ReplicaDirectory(replica.ID)
+	_, signerKeyErr := client.CreateKey(root.getSignerKeyPath(replica.ID))
+	return cmp.Or(
 		signerKeyErr,
-		document.Save(filepath.Join(directory, genesisFile)),
-		issueKeyPair(layout, filepath.Join(directory, peerName), issuePeer),
-		IssueServerCertificate(layout, filepath.Join(directory, apiName), clientURL.Hostname()),
-		copyMarkers(layout, locateMarkers(directory, document.RegistryID, 0), document.RegistryID),
-		filesystem.ReplaceFile(filepath.Join(directory, replicaFile), settings, publicFileMode),
-	); err != nil {
-		return errors.Join(err, os.RemoveAll(directory))
+		issueKeyPair(root, filepath.Join(directory, peerName), func(authority *pki.Authority) (pki.KeyPair, error) { return authority.IssuePeer(replica.ID) }),
+		IssueServerCertificate(root, filepath.Join(directory, apiName), clientURL.Hostname()),
+	)
+}
+
+// certifySharedPeerKey gives a further chain's replica a peer certificate for the key of the root's replica with that id.
+func certifySharedPeerKey(layout Layout, id uint64) error {
+	const name = peerName + certificateExtension
+	keyOwner, ownerErr := os.ReadFile(filepath.Join(layout.GetRoot().ReplicaDirectory(id), name))
+	authority, authorityErr := loadAuthority(layout)
+	if err := cmp.Or(ownerErr, authorityErr); err != nil {
+		return err
+	}
+	certificate, err := authority.CertifyPeer(id, keyOwner)
+	if err := cmp.Or(err, filesystem.CreateDirectory(layout.ReplicaDirectory(id), directoryMode)); err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(filepath.Join(layout.ReplicaDirectory(id), name), certificate, publicFileMode)
+}
+
+// AddReplicaToChains is AddReplica for every chain. replica has the first chain's addresses. It returns the replica of each
+// chain of Layout.ListChains. After an interruption, WriteHostFiles writes the missing directories.
+func AddReplicaToChains(root Layout, replica genesis.Replica) (added []genesis.Replica, _ error) {
+	chains, err := root.ListChains()
+	if err := cmp.Or(replica.Validate(), err); err != nil {
+		return nil, err
+	}
+	for _, chain := range chains {
+		shifted, err := replica.ShiftPorts(chain.PortOffset)
+		if err != nil {
+			return nil, err
+		}
+		added = append(added, shifted)
+	}
+	for i, chain := range chains {
+		if err := AddReplica(chain.Layout, added[i]); err != nil {
+			return nil, err
+		}
+	}
+	return added, nil
+}
+
+// ListShiftedReplicas returns the replicas of a chain with portOffset on the hosts of root.
+func ListShiftedReplicas(root Layout, portOffset int) ([]genesis.Replica, error) {
+	replicas, err := root.ListReplicas()
+	for i := 0; i < len(replicas) && err == nil; i++ {
+		replicas[i], err = replicas[i].ShiftPorts(portOffset)
+	}
+	return replicas, err
+}
+
+// addMissingReplicas gives each further chain a directory for each replica of the first.
+func addMissingReplicas(root Layout) error {
+	chains, err := root.ListChains()
+	if err != nil {
+		return err
+	}
+	for _, chain := range chains[1:] {
+		replicas, err := ListShiftedReplicas(root, chain.PortOffset)
+		for _, replica := range replicas {
+			if err == nil && !filesystem.MayExist(filepath.Join(chain.Layout.ReplicaDirectory(replica.ID), replicaFile)) {
+				err = AddReplica(chain.Layout, replica)
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -2,14 +2,13 @@ package provision
 
 import (
 	"cmp"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,22 +19,6 @@ import (
 
 // Each function here changes only the cluster directory, including the hosts' files, returns the paths that it wrote, and can be
 // repeated after an interruption. If it cannot write one of its files, it replaces none.
-
-// RotateOperatorToken replaces the operator token, and its hash in every genesis file. Each replica gets a marker of the earlier one.
-func RotateOperatorToken(layout Layout) ([]string, error) {
-	token := rand.Text()
-	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.OperatorTokenHash = sha256.Sum256([]byte(token)) })
-	if err != nil {
-		return nil, err
-	}
-	markerFiles, err := buildRetiredTokenFiles(layout)
-	if err != nil {
-		return nil, err
-	}
-	files = append(files, filesystem.File{Path: layout.OperatorTokenPath(), Content: []byte(token + "\n"), Mode: privateFileMode})
-	// The markers come first, because a repetition cannot find the earlier hash once the genesis file is replaced.
-	return layout.replaceFiles(append(markerFiles, files...))
-}
 
 // AddAuthority generates the authority that issues all later certificates. The earlier ones stay trusted.
 func AddAuthority(layout Layout) ([]string, error) {
@@ -52,10 +35,8 @@ func AddAuthority(layout Layout) ([]string, error) {
 		return nil, err
 	}
 	pair := authority.KeyPair()
-	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) {
-		document.CACertificate = string(pair.CertificatePEM) + document.CACertificate
-		pair.CertificatePEM = []byte(document.CACertificate)
-	})
+	pair.CertificatePEM = slices.Concat(pair.CertificatePEM, []byte(current.CACertificate))
+	files, err := buildAllGenesisFiles(layout, func(_ Chain, document *genesis.Genesis) { document.CACertificate = string(pair.CertificatePEM) })
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +49,17 @@ func RotateCertificates(layout Layout) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var pending, files []filesystem.File
+	var pending, files fileBatch
 	for _, previous := range issued {
+		if previous.keyOwnerPrefix != "" { // The root's certificates precede it.
+			owner, ownerErr := files.readFile(previous.keyOwnerPrefix + certificateExtension)
+			content, err := authority.ReissueCertificate(previous.certificate, owner.Content)
+			if err := cmp.Or(ownerErr, err); err != nil {
+				return nil, err
+			}
+			files = append(files, filesystem.File{Path: previous.pathPrefix + certificateExtension, Content: content, Mode: publicFileMode})
+			continue
+		}
 		pair, err := authority.ReissueKeyPair(previous.certificate)
 		if err := cmp.Or(err, previous.completeReplacement(), previous.checkKeyFile()); err != nil {
 			return nil, err
@@ -78,10 +68,11 @@ func RotateCertificates(layout Layout) ([]string, error) {
 		files = append(files, listKeyPairFiles(previous.pathPrefix, pair)...)
 	}
 	paths, err := layout.replaceFiles(slices.Concat(pending, files))
+	if err != nil {
+		return nil, err
+	}
 	for _, file := range pending {
-		if err == nil {
-			err = os.Remove(file.Path)
-		}
+		err = cmp.Or(err, os.Remove(file.Path))
 	}
 	return paths[len(pending):], err
 }
@@ -99,7 +90,7 @@ func RetireAuthorities(layout Layout) ([]string, error) {
 		}
 	}
 	certificate, path := authority.EncodeCertificate(), layout.joinPath(authorityName+certificateExtension)
-	files, err := buildGenesisFiles(layout, func(document *genesis.Genesis) { document.CACertificate = string(certificate) })
+	files, err := buildAllGenesisFiles(layout, func(_ Chain, document *genesis.Genesis) { document.CACertificate = string(certificate) })
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +113,8 @@ func (l Layout) listPaths(pattern string) (paths []string) {
 type issuedCertificate struct {
 	pathPrefix  string
 	certificate *x509.Certificate
+	// keyOwnerPrefix is set for a further chain's peer certificate. It is the pathPrefix of the root's one with the same key.
+	keyOwnerPrefix string
 }
 
 // getPendingPath returns the path of a copy of the next certificate, which identifies its key after an interruption.
@@ -162,14 +155,14 @@ func loadIssuedCertificates(layout Layout) (*pki.Authority, []issuedCertificate,
 		return nil, nil, err
 	}
 	var issued []issuedCertificate
-	for _, path := range append(layout.listNodePaths("*"+certificateExtension), layout.listPaths("*"+certificateExtension)...) {
-		chain, err := pki.ReadCertificates(path)
+	for _, current := range listCertificateFiles(layout) {
+		chain, err := pki.ReadCertificates(current.pathPrefix + certificateExtension)
 		if err != nil {
 			return nil, nil, err
 		}
-		leaf := chain[0]
-		if !leaf.IsCA && slices.ContainsFunc(trusted, func(issuer *x509.Certificate) bool { return leaf.CheckSignatureFrom(issuer) == nil }) {
-			issued = append(issued, issuedCertificate{strings.TrimSuffix(path, certificateExtension), leaf})
+		current.certificate = chain[0]
+		if !chain[0].IsCA && slices.ContainsFunc(trusted, func(issuer *x509.Certificate) bool { return chain[0].CheckSignatureFrom(issuer) == nil }) {
+			issued = append(issued, current)
 		}
 	}
 	if len(issued) == 0 {
@@ -178,10 +171,32 @@ func loadIssuedCertificates(layout Layout) (*pki.Authority, []issuedCertificate,
 	return authority, issued, nil
 }
 
+// listCertificateFiles returns the paths of the certificates of every chain, the root's first, except those of a removed replica.
+func listCertificateFiles(root Layout) (files []issuedCertificate) {
+	for _, layout := range root.listChainLayouts() {
+		for _, path := range append(layout.listNodePaths("*"+certificateExtension), layout.listPaths("*"+certificateExtension)...) {
+			file := issuedCertificate{pathPrefix: strings.TrimSuffix(path, certificateExtension)}
+			if directory := filepath.Dir(path); !layout.isRoot() && filesystem.MayExist(filepath.Join(directory, replicaFile)) {
+				file.keyOwnerPrefix = filepath.Join(string(root), filepath.Base(directory), peerName)
+			}
+			if file.keyOwnerPrefix == "" || filesystem.MayExist(file.keyOwnerPrefix+certificateExtension) {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
+}
+
+// loadAuthority returns the newest authority, with the scope of the chain of layout.
 func loadAuthority(layout Layout) (*pki.Authority, error) {
-	pair, err := readKeyPair(layout.joinPath(authorityName))
+	pair, err := readKeyPair(layout.GetRoot().joinPath(authorityName))
 	if err != nil {
 		return nil, err
 	}
-	return pki.LoadAuthority(pair)
+	authority, err := pki.LoadAuthority(pair)
+	if err != nil || !filesystem.MayExist(layout.joinPath(chainFile)) {
+		return authority, err
+	}
+	chain, err := layout.loadChain()
+	return authority.WithScope(chain.Scope), err
 }

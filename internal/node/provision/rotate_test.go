@@ -173,7 +173,7 @@ func TestGenesisEditKeepsAConcurrentRotation(t *testing.T) {
 			expected = loadReplica(t, layout, 2).Genesis
 			require.NoError(t, lock.Close())
 		}
-		require.NoError(t, provision.EditGenesis(t.Context(), path, finishRotation, func(document *genesis.Genesis) error {
+		require.NoError(t, provision.EditGenesis(t.Context(), path, "", finishRotation, func(document *genesis.Genesis) error {
 			document.Limits.MinBond++
 			return nil
 		}))

@@ -57,6 +57,20 @@ func (c Config) getKeeperBalance() (uint64, error) {
 	return balance, nil
 }
 
+// DesignateHosts makes the watcher, keeper and relay of each replica's host the designated ones of c. It generates the keys that do not exist.
+func (c *Config) DesignateHosts(layout Layout) error {
+	c.WatcherCount, c.ExternalWatchers, c.Designated = 0, nil, claim.DesignatedAccounts{}
+	for _, replica := range c.Replicas {
+		var host InstalledHost
+		if err := host.ensureKeys(layout.GetHostPaths(int(replica.ID))); err != nil {
+			return err
+		}
+		c.ExternalWatchers = append(c.ExternalWatchers, host.Watcher)
+		c.Designated.Keepers, c.Designated.Relays = append(c.Designated.Keepers, host.Keeper), append(c.Designated.Relays, host.Relay)
+	}
+	return nil
+}
+
 // EnsureDesignatedKeys returns the accounts of keeperCount keeper keys in layout, and of the relay key of each host or
 // of the only source. It generates the keys that do not exist.
 func EnsureDesignatedKeys(layout Layout, keeperCount int) (accounts claim.DesignatedAccounts, err error) {

@@ -93,7 +93,9 @@ type Cluster struct {
 	Gateways    []*Process
 	GatewayURLs []string
 
-	config     Config
+	config Config
+	// chainID is that of a simulated chain of a Deployment, and otherwise 0.
+	chainID    uint64
 	ports      *portBlock
 	httpClient *http.Client
 	// chainServers are the sources, attestors and index servers.
@@ -118,27 +120,35 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.HasHosts && config.SourceDirectory+config.SourceURL != "" {
 		return nil, errors.New("a cluster with hosts creates its own sources, so SourceDirectory and SourceURL must be empty")
 	}
-	if config.HasHosts && config.UsesTLS {
-		return nil, errors.New("HasHosts and UsesTLS cannot both be set")
-	}
 	config.SourceDirectory = cmp.Or(config.SourceDirectory, provision.Layout(config.Directory).SourceDirectory())
 	cluster := &Cluster{Layout: provision.Layout(config.Directory), config: config}
-	if err := cluster.startProcesses(ctx); err != nil {
+	err := cluster.prepareGenesis()
+	if err == nil {
+		err = cluster.startProcesses(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) startProcesses(ctx context.Context) (err error) {
-	if err := os.MkdirAll(c.LogDirectory(), 0o700); err != nil {
-		return err
+// prepareGenesis loads or creates the genesis, and reserves its ports.
+func (c *Cluster) prepareGenesis() (err error) {
+	if c.config.HasHosts && c.config.UsesTLS {
+		return errors.New("HasHosts and UsesTLS cannot both be set")
 	}
 	if c.Genesis, err = genesis.Load(c.Layout.GenesisPath()); err == nil {
 		c.ports, err = reserveGenesisPorts(c.Genesis, c.config)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		err = c.createGenesis()
+		if c.ports, err = reserveFreePorts(c.config.PreferredBasePort, c.config.RequiresBasePort); err == nil {
+			err = c.createGenesis()
+		}
 	}
-	if err != nil {
+	return err
+}
+
+func (c *Cluster) startProcesses(ctx context.Context) (err error) {
+	if err := os.MkdirAll(c.LogDirectory(), 0o700); err != nil {
 		return err
 	}
 	if count := len(c.Genesis.Replicas); cmp.Or(c.config.ReplicaCount, count) != count {
@@ -169,9 +179,6 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) createGenesis() (err error) {
-	if c.ports, err = reserveFreePorts(c.config.PreferredBasePort, c.config.RequiresBasePort); err != nil {
-		return err
-	}
 	var members []genesis.Replica
 	for i := range cmp.Or(c.config.ReplicaCount, provision.DefaultReplicaCount) {
 		member, err := c.describeReplica(uint64(i + 1))
@@ -180,10 +187,11 @@ func (c *Cluster) createGenesis() (err error) {
 		}
 		members = append(members, member)
 	}
-	descriptor, err := c.describeSource(len(members))
+	descriptor, err := c.describeSource(members)
 	if err != nil {
 		return err
 	}
+	descriptor.Source.ChainID = cmp.Or(descriptor.Source.ChainID, c.chainID)
 	defaultLimits := claim.DefaultLimits()
 	defaultLimits.MinWindowMs = defaultMinWindowMs
 	limits, series := *cmp.Or(c.config.Limits, &defaultLimits), c.config.Series

@@ -45,7 +45,7 @@ func (c *Cluster) registerKeepers(ctx context.Context) error {
 		return err
 	}
 	accounts, accountsErr := provision.EnsureDesignatedKeys(c.Layout, c.config.KeeperCount)
-	token, tokenErr := provision.ReadOperatorToken(c.Layout.OperatorTokenPath())
+	token, tokenErr := provision.ReadChainToken(c.Layout.OperatorTokenPath(), c.Genesis.RegistryID)
 	limits, limitsErr := claim.LimitsFromProto(state.GetLimits())
 	listed, listErr := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
 	if err := cmp.Or(accountsErr, tokenErr, limitsErr, listErr); err != nil {

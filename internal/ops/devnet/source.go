@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/source"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
@@ -19,10 +20,10 @@ import (
 )
 
 // describeSource returns the descriptor of the source, which it creates if need be.
-func (c *Cluster) describeSource(replicaCount int) (source.Descriptor, error) {
+func (c *Cluster) describeSource(replicas []genesis.Replica) (source.Descriptor, error) {
 	descriptor, err := source.LoadDescriptor(filepath.Join(c.config.SourceDirectory, source.DescriptorFile))
 	if errors.Is(err, fs.ErrNotExist) && c.config.HasHosts {
-		return provision.InitializeHostSource(c.Layout, replicaCount, source.InitOptions{})
+		return provision.InitializeHostSource(c.Layout, replicas, source.InitOptions{})
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return source.Init(c.config.SourceDirectory, source.InitOptions{})
 	}

@@ -3,9 +3,14 @@
 // A peer certificate carries the DNS name replica-ID.peer.bcr.invalid, and a gateway certificate carries
 // gateway-ID.peer.bcr.invalid. The authority puts names of that domain in no other certificate, so an API server
 // certificate can act as neither.
+//
+// Chains that share an authority each have a scope, which their certificates carry as in replica-ID.SCOPE.peer.bcr.invalid.
+// A connection needs the same scope at both ends. A certificate of v0.5.0 or earlier has the empty scope.
 package pki
 
 import (
+	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -35,6 +40,15 @@ type KeyPair struct {
 type Authority struct {
 	pair   KeyPair
 	issuer tls.Certificate
+	scope  string
+}
+
+// NewScope returns a scope that no other chain or restored cluster has.
+func NewScope() string { return strings.ToLower(rand.Text()) }
+
+// WithScope returns an authority with the same key, whose peer and gateway certificates carry scope.
+func (a *Authority) WithScope(scope string) *Authority {
+	return &Authority{pair: a.pair, issuer: a.issuer, scope: scope}
 }
 
 // minExpiryGap exceeds the error of an expiry that was computed in local time, or from February 29.
@@ -96,23 +110,49 @@ func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
 
 // ReissueKeyPair returns credentials with the names and usages of previous, and a new key and validity period.
 func (a *Authority) ReissueKeyPair(previous *x509.Certificate) (KeyPair, error) {
-	return issueCertificate(&a.issuer, &x509.Certificate{
+	return issueCertificate(&a.issuer, copyTemplate(previous))
+}
+
+// ReissueCertificate is ReissueKeyPair for the key of an existing PEM certificate. It returns the new PEM certificate.
+func (a *Authority) ReissueCertificate(previous *x509.Certificate, keyOwnerPEM []byte) ([]byte, error) {
+	return a.certifyExistingKey(copyTemplate(previous), keyOwnerPEM)
+}
+
+func copyTemplate(previous *x509.Certificate) *x509.Certificate {
+	return &x509.Certificate{
 		Subject:     previous.Subject,
 		DNSNames:    previous.DNSNames,
 		IPAddresses: previous.IPAddresses,
 		KeyUsage:    previous.KeyUsage,
 		ExtKeyUsage: previous.ExtKeyUsage,
-	})
+	}
 }
 
 // IssuePeer returns the credentials with which a replica opens and accepts peer connections.
 func (a *Authority) IssuePeer(replicaID uint64) (KeyPair, error) {
-	return issueCertificate(&a.issuer, &x509.Certificate{
+	return issueCertificate(&a.issuer, a.newPeerTemplate(replicaID))
+}
+
+// CertifyPeer is IssuePeer for the key of an existing PEM certificate. It returns the new PEM certificate.
+func (a *Authority) CertifyPeer(replicaID uint64, keyOwnerPEM []byte) ([]byte, error) {
+	return a.certifyExistingKey(a.newPeerTemplate(replicaID), keyOwnerPEM)
+}
+
+func (a *Authority) certifyExistingKey(template *x509.Certificate, keyOwnerPEM []byte) ([]byte, error) {
+	keyOwner, err := ParseCertificates(keyOwnerPEM)
+	if err != nil {
+		return nil, err
+	}
+	return certifyKey(&a.issuer, template, keyOwner[0].PublicKey)
+}
+
+func (a *Authority) newPeerTemplate(replicaID uint64) *x509.Certificate {
+	return &x509.Certificate{
 		Subject:     pkix.Name{CommonName: fmt.Sprintf("bcr peer %d", replicaID)},
-		DNSNames:    []string{formatName(peerNamePrefix, replicaID)},
+		DNSNames:    []string{formatName(peerNamePrefix, replicaID, a.scope)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	})
+	}
 }
 
 // IssueServer returns the credentials of an API listener. Each host is a DNS name or an IP address.
@@ -144,20 +184,23 @@ func issueCertificate(issuer *tls.Certificate, template *x509.Certificate) (KeyP
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
+	certificatePEM, certificateErr := certifyKey(issuer, template, key.Public())
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return KeyPair{}, err
+	}
+	return KeyPair{CertificatePEM: certificatePEM, KeyPEM: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})}, nil
+}
+
+// certifyKey sets the validity period of template, and returns its PEM certificate for publicKey.
+func certifyKey(issuer *tls.Certificate, template *x509.Certificate, publicKey crypto.PublicKey) ([]byte, error) {
 	template.NotBefore = time.Now().Add(-clockSkewAllowance)
 	if earliestExpiry := time.Now().AddDate(validityYears, 0, 0); template.NotAfter.Before(earliestExpiry) {
 		template.NotAfter = earliestExpiry
 	}
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
 	if err != nil {
-		return KeyPair{}, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
+		return nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return KeyPair{}, err
-	}
-	return KeyPair{
-		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificateDER}),
-		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
-	}, nil
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificateDER}), nil
 }

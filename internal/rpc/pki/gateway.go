@@ -12,7 +12,7 @@ const gatewayNamePrefix = "gateway-"
 func (a *Authority) IssueGateway(gatewayID uint64) (KeyPair, error) {
 	return issueCertificate(&a.issuer, &x509.Certificate{
 		Subject:     pkix.Name{CommonName: fmt.Sprintf("bcr gateway %d", gatewayID)},
-		DNSNames:    []string{formatName(gatewayNamePrefix, gatewayID)},
+		DNSNames:    []string{formatName(gatewayNamePrefix, gatewayID, a.scope)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
@@ -32,6 +32,6 @@ func NewGatewayIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 
 // ParseGatewayID returns the gateway id in a gateway certificate, and 0 for any other certificate.
 func ParseGatewayID(certificate *x509.Certificate) uint64 {
-	gatewayID, _ := parseID(certificate, gatewayNamePrefix)
+	gatewayID, _, _ := parseName(certificate, gatewayNamePrefix)
 	return gatewayID
 }

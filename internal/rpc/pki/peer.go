@@ -17,9 +17,11 @@ const (
 type PeerIdentity struct {
 	// The id of the other role is 0.
 	ReplicaID, GatewayID uint64
-	certificate          tls.Certificate
-	roots                *x509.CertPool
-	authorities          []*x509.Certificate
+	// Scope is that of the certificate.
+	Scope       string
+	certificate tls.Certificate
+	roots       *x509.CertPool
+	authorities []*x509.Certificate
 }
 
 // NewPeerIdentity checks that pair is a peer certificate issued by an authority in caPEM.
@@ -50,7 +52,8 @@ func loadIdentity(caPEM []byte, pair KeyPair) (*PeerIdentity, error) {
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
 		return nil, fmt.Errorf("verify the peer certificate: %w", err)
 	}
-	return &PeerIdentity{certificate: certificate, roots: roots, authorities: authorities}, nil
+	scope, _ := parseScope(certificate.Leaf)
+	return &PeerIdentity{Scope: scope, certificate: certificate, roots: roots, authorities: authorities}, nil
 }
 
 // GetCertificate returns the replica's peer certificate.
@@ -64,20 +67,20 @@ func (p *PeerIdentity) ListAuthorities() []*x509.Certificate { return p.authorit
 func (p *PeerIdentity) NewClientConfig(peerID uint64) *tls.Config {
 	config := p.newConfig()
 	config.RootCAs = p.roots
-	config.ServerName = formatName(peerNamePrefix, peerID)
+	config.ServerName = formatName(peerNamePrefix, peerID, p.Scope)
 	return config
 }
 
-// NewServerConfig returns a TLS configuration that accepts only the cluster's peer and gateway certificates.
+// NewServerConfig returns a TLS configuration that accepts only the peer and gateway certificates of p's scope.
 func (p *PeerIdentity) NewServerConfig() *tls.Config {
 	config := p.newConfig()
 	config.ClientCAs = p.roots
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if ParseGatewayID(state.PeerCertificates[0]) != 0 {
-			return nil
+		scope, err := parseScope(state.PeerCertificates[0])
+		if err == nil && scope != p.Scope {
+			err = fmt.Errorf("certificate %q is of another chain, or precedes a restore: its scope is %q, expected %q", state.PeerCertificates[0].Subject.CommonName, scope, p.Scope)
 		}
-		_, err := ParseReplicaID(state.PeerCertificates[0])
 		return err
 	}
 	return config
@@ -94,22 +97,35 @@ func (p *PeerIdentity) newConfig() *tls.Config {
 
 // ParseReplicaID returns the replica id in a peer certificate, and an error for any other certificate.
 func ParseReplicaID(certificate *x509.Certificate) (uint64, error) {
-	if replicaID, ok := parseID(certificate, peerNamePrefix); ok {
+	if replicaID, _, ok := parseName(certificate, peerNamePrefix); ok {
 		return replicaID, nil
 	}
 	return 0, fmt.Errorf("certificate %q is not a peer certificate", certificate.Subject.CommonName)
 }
 
-func parseID(certificate *x509.Certificate, rolePrefix string) (id uint64, ok bool) {
-	for _, name := range certificate.DNSNames {
-		digits := strings.TrimSuffix(strings.TrimPrefix(name, rolePrefix), peerNameSuffix)
-		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && name == formatName(rolePrefix, id) {
-			return id, true
+// parseScope returns the scope of a peer or gateway certificate, and an error for any other certificate.
+func parseScope(certificate *x509.Certificate) (string, error) {
+	for _, rolePrefix := range []string{peerNamePrefix, gatewayNamePrefix} {
+		if _, scope, ok := parseName(certificate, rolePrefix); ok {
+			return scope, nil
 		}
 	}
-	return 0, false
+	return "", fmt.Errorf("certificate %q is not a peer certificate", certificate.Subject.CommonName)
 }
 
-func formatName(rolePrefix string, id uint64) string {
-	return rolePrefix + strconv.FormatUint(id, 10) + peerNameSuffix
+func parseName(certificate *x509.Certificate, rolePrefix string) (id uint64, scope string, ok bool) {
+	for _, name := range certificate.DNSNames {
+		digits, scope, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(name, rolePrefix), peerNameSuffix), ".")
+		if id, err := strconv.ParseUint(digits, 10, 64); err == nil && name == formatName(rolePrefix, id, scope) {
+			return id, scope, true
+		}
+	}
+	return 0, "", false
+}
+
+func formatName(rolePrefix string, id uint64, scope string) string {
+	if scope != "" {
+		scope = "." + scope
+	}
+	return rolePrefix + strconv.FormatUint(id, 10) + scope + peerNameSuffix
 }

@@ -29,8 +29,10 @@ const (
 
 // Chain is an immutable simulated chain. It is safe for concurrent use.
 type Chain struct {
-	config                Config
-	mixedSeed             uint64
+	config    Config
+	mixedSeed uint64
+	// eventSeed also depends on the chain id, so chains of one seed have the same wallets but different events.
+	eventSeed             uint64
 	kinds                 kindTables
 	wallets, contracts    *zipf
 	liquidatedWalletCount int
@@ -52,6 +54,7 @@ func New(config Config, extraEvents []ExtraEvent) (*Chain, error) {
 		liquidatedWalletCount: int(config.LiquidatedWalletShare * float64(config.WalletCount)),
 		extraEventsByHeight:   make(map[uint64][]ExtraEvent),
 	}
+	chain.eventSeed = chain.mixedSeed + (chain.GetImitatedChainID()-ledger.MainnetChainID)<<32
 	if chain.kinds = kindTablesByChain[config.ChainID]; chain.kinds.transactions == nil {
 		chain.kinds = kindTablesByChain[ledger.MainnetChainID]
 	}
@@ -114,7 +117,7 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 
 // startBlock returns a generator at the first transaction of the block at height, and the number of events before the extra ones.
 func (c *Chain) startBlock(height uint64) (started generator, generatedCount int) {
-	started = generator{chain: c, random: newRandom(c.mixedSeed, eventsDomain, height)}
+	started = generator{chain: c, random: newRandom(c.eventSeed, eventsDomain, height)}
 	generatedCount = started.drawEventCount()
 	return started, generatedCount
 }

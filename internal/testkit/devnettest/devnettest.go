@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 )
 
@@ -64,6 +65,30 @@ func Start(t testing.TB, config devnet.Config) *devnet.Cluster {
 		cluster.Close()
 	})
 	return cluster
+}
+
+// StartChains is Start for several simulated chains, each named ethereum, optimism, base or arbitrum.
+func StartChains(t testing.TB, config devnet.Config, names ...string) *devnet.Deployment {
+	t.Helper()
+	config.Binary = BuildBinary(t)
+	if config.Directory == "" {
+		config.Directory = t.TempDir()
+	}
+	var chains []devnet.Chain
+	for _, name := range names {
+		chains = append(chains, devnet.Chain{Name: name, ID: genesis.FindChainID(name)})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	deployment, err := devnet.StartChains(ctx, config, chains...)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		for i := 0; i < len(deployment.Clusters) && t.Failed(); i++ {
+			logOutput(t, deployment.Clusters[i])
+		}
+		deployment.Close()
+	})
+	return deployment
 }
 
 // ListClientVariables returns the environment variables that `bcr dev` prints for cluster.

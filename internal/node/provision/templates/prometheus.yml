@@ -2,13 +2,18 @@
 global: {scrape_interval: 10s, scrape_timeout: 5s, evaluation_interval: 5s}
 rule_files: [alerts.yml]
 scrape_configs:
-{{- range $role, $targets := .}}
+{{- range $role := .Roles}}
   - job_name: bcr-{{$role}}
     scheme: https
     tls_config: {ca_file: ca.crt}
     static_configs:
+{{- range $.Chains}}
       - targets:
-{{- range $targets}}
+{{- range .ListTargets $role}}
           - "{{.}}"
+{{- end}}
+{{- with .Label}}
+        labels: {chain: "{{.}}"}
+{{- end}}
 {{- end}}
 {{- end}}
