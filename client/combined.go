@@ -174,7 +174,9 @@ func (d *Deployment) BindRequirements(requirements []*bcrv1.ChainRequirement) (*
 		if err = cmp.Or(genesis.CheckChainName(reader.name), err); err == nil && reader.fixedPolicy == nil {
 			err = errors.New("policy is not set")
 		}
-		if slices.ContainsFunc(combined.readers, func(earlier *chainReader) bool { return earlier.name == reader.name || earlier.registryID == reader.registryID }) {
+		if slices.ContainsFunc(combined.readers, func(earlier *chainReader) bool {
+			return earlier.name == reader.name || earlier.registryID == reader.registryID
+		}) {
 			err = cmp.Or(err, errors.New("its chain or registry_id is repeated"))
 		}
 		if err != nil {

@@ -43,7 +43,10 @@ func (c Catalog) Load(nameOrPath string) (Policy, error) {
 	if builtinErr == nil {
 		return policy, nil
 	}
-	content, err := readFile(nameOrPath, builtinErr)
+	content, err := readFile(nameOrPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Policy{}, fmt.Errorf("%w, and no file has that path", builtinErr)
+	}
 	if err != nil {
 		return Policy{}, err
 	}
@@ -53,12 +56,8 @@ func (c Catalog) Load(nameOrPath string) (Policy, error) {
 	return policy.withDefaultName(nameOrPath), nil
 }
 
-// readFile reads the policy file at path. builtinErr says why path is not a built-in policy's name.
-func readFile(path string, builtinErr error) ([]byte, error) {
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w, and no file has that path", builtinErr)
-	}
 	if err != nil {
 		return nil, err
 	}

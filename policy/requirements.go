@@ -3,6 +3,7 @@ package policy
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -23,7 +24,8 @@ type Requirements struct {
 
 	nameOrPath string
 	// root is nil for a built-in policy.
-	root *yaml.Node
+	root      *yaml.Node
+	lacksFile bool
 }
 
 // PinnedChain is a chain that a policy file requires.
@@ -42,8 +44,10 @@ func LoadRequirements(nameOrPath string) (*Requirements, error) {
 			return required, nil
 		}
 	}
-	_, builtinErr := GetBuiltin(nameOrPath)
-	content, err := readFile(nameOrPath, builtinErr)
+	content, err := readFile(nameOrPath)
+	if required.lacksFile = errors.Is(err, fs.ErrNotExist); required.lacksFile {
+		return required, nil // Resolve lists the built-in policies of its chain.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +112,9 @@ func removeKey(mapping *yaml.Node, key string) *yaml.Node {
 // a registry that is not among any PinnedChains.
 func (r *Requirements) Resolve(registryID common.Hash, catalog Catalog) (resolved Policy, err error) {
 	if r.root == nil {
-		resolved, err = catalog.GetBuiltin(r.nameOrPath)
+		if resolved, err = catalog.GetBuiltin(r.nameOrPath); err != nil && r.lacksFile {
+			err = fmt.Errorf("%w, and no file has that path", err)
+		}
 	} else if resolved, err = r.resolveFile(registryID, catalog); err != nil {
 		err = fmt.Errorf("policy %s: %w", r.nameOrPath, err)
 	}
@@ -135,7 +141,9 @@ func (r *Requirements) resolveFile(registryID common.Hash, catalog Catalog) (Pol
 }
 
 // IsBuiltin reports whether r is a built-in policy, and returns its NAME or NAME@DATE.
-func (r *Requirements) IsBuiltin() (reference string, isBuiltin bool) { return r.nameOrPath, r.root == nil }
+func (r *Requirements) IsBuiltin() (reference string, isBuiltin bool) {
+	return r.nameOrPath, r.root == nil
+}
 
 // errPinsChains keeps a program for one registry from giving one chain's verdict as that of a file that requires several.
 var errPinsChains = errors.New("the file has the key chains, but this use takes the policy of one chain")

@@ -3,21 +3,62 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
+	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/encoding/verdictrank"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // printCertificateReport states what a verified certificate is about, and as of when.
 func printCertificateReport(command *cobra.Command, signed *certificate.Certificate, verdicts []certificate.Verdict) error {
-	report := &bcrv1.CertificateReport{RegistryEpoch: signed.RegistryEpoch, AttestorEpoch: signed.AttestorEpoch, VerdictCounts: map[string]uint64{}}
+	report, summary, text := describeCertificate(signed, verdicts)
+	if err := printResult(command, report, text); err != nil {
+		return err
+	}
+	return requireClean(summary.GetWorstKind())
+}
+
+// printCombinedCertificateReport is printCertificateReport for a verified file with one part for each of chains.
+func printCombinedCertificateReport(command *cobra.Command, file *certificatefile.File, chains []trustedChain) error {
+	summary := book.Summary{}
+	for walletIndex := range file.Verdicts[0] {
+		kind, _ := verdictrank.SelectWorst(len(file.Parts), func(partIndex int) bcrv1.VerdictKind { return file.Verdicts[partIndex][walletIndex].Kind })
+		summary[kind]++
+	}
+	report, text := &bcrv1.CombinedCertificateReport{VerdictCounts: formatCounts(summary), Parts: map[string]*bcrv1.CertificateReport{}}, summary.String()
+	if verdict := file.Parts[0].Verdict; verdict != nil {
+		text = display.FormatVerdictKind(summary.GetWorstKind()) + " " + hexfield.FormatAddress(verdict.Wallet)
+	}
+	for _, chain := range chains {
+		index := slices.IndexFunc(file.Parts, func(part *certificate.Certificate) bool { return part.RegistryID == chain.Genesis.RegistryID })
+		partReport, _, partText := describeCertificate(file.Parts[index], file.Verdicts[index])
+		report.Parts[chain.Name], text = partReport, text+"\n\n"+chain.Name+": "+partText
+	}
+	if err := printResult(command, report, text); err != nil {
+		return err
+	}
+	return requireClean(summary.GetWorstKind())
+}
+
+func formatCounts(summary book.Summary) map[string]uint64 {
+	counts := map[string]uint64{}
+	for kind, count := range summary {
+		counts[kind.String()] = uint64(count)
+	}
+	return counts
+}
+
+func describeCertificate(signed *certificate.Certificate, verdicts []certificate.Verdict) (*bcrv1.CertificateReport, book.Summary, string) {
+	report := &bcrv1.CertificateReport{RegistryEpoch: signed.RegistryEpoch, AttestorEpoch: signed.AttestorEpoch}
 	summary := book.Summary{}
 	for _, verdict := range verdicts {
 		summary[verdict.Kind]++
@@ -27,9 +68,7 @@ func printCertificateReport(command *cobra.Command, signed *certificate.Certific
 			report.OldestTimestamp, report.NewestTimestamp = min(cmp.Or(report.OldestTimestamp, timestamp), timestamp), max(report.NewestTimestamp, timestamp)
 		}
 	}
-	for kind, count := range summary {
-		report.VerdictCounts[kind.String()] = uint64(count)
-	}
+	report.VerdictCounts = formatCounts(summary)
 	text := summary.String() + formatBookDates(report)
 	if signed.Verdict != nil {
 		report.Verdict, text = signed.Verdict.ToProto(), formatCertifiedVerdict(*signed.Verdict)
@@ -40,11 +79,7 @@ func printCertificateReport(command *cobra.Command, signed *certificate.Certific
 	if builtin, found := policy.Chain(signed.ChainID).FindVersion(signed.Policy.FilterHash); found {
 		policyName = builtin.Version
 	}
-	text += fmt.Sprintf("\nPolicy %s\nChain %d, from height %d", policyName, signed.ChainID, signed.Policy.FirstHeight)
-	if err := printResult(command, report, text); err != nil {
-		return err
-	}
-	return requireClean(summary.GetWorstKind())
+	return report, summary, text + fmt.Sprintf("\nPolicy %s\nChain %d, from height %d", policyName, signed.ChainID, signed.Policy.FirstHeight)
 }
 
 func formatCertifiedVerdict(verdict certificate.Verdict) string {

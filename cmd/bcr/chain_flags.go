@@ -15,7 +15,10 @@ func (f *connectionFlags) loadChains() ([]genesis.Chain, error) {
 	if f.genesisPath == "" {
 		return nil, errors.New("set --genesis or BCR_GENESIS to the registry's genesis file")
 	}
-	chains, err := genesis.LoadChains(f.genesisPath)
+	chains, err := f.loadedChains, error(nil)
+	if chains == nil {
+		chains, err = genesis.LoadChains(f.genesisPath)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--genesis (BCR_GENESIS) must name the registry's genesis.json or chains.json: %w", err)
 	}

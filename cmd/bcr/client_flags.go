@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // clientFlags are the flags that the borrower's and the lender's commands share.
@@ -80,6 +81,8 @@ func (f *clientFlags) resolveAddress(registry *client.Client, name, text string)
 type policyFlags struct {
 	nameOrPath  string
 	firstHeight uint64
+	// required is set by loadRequirements.
+	required *policy.Requirements
 }
 
 func (f *policyFlags) bindPolicy(command *cobra.Command) {
@@ -87,11 +90,31 @@ func (f *policyFlags) bindPolicy(command *cobra.Command) {
 	command.Flags().Uint64Var(&f.firstHeight, "first-height", 0, "`height` at which coverage starts (default: the policy's)")
 }
 
-// loadPolicy returns the policy for the registry's chain and policy date.
+// loadRequirements reads --policy once, since the file may be a pipe.
+func (f *policyFlags) loadRequirements() (_ *policy.Requirements, err error) {
+	if f.required == nil {
+		f.required, err = policy.LoadRequirements(f.nameOrPath)
+	}
+	return f.required, err
+}
+
+// loadPolicy returns the policy for the registry's chain and policy date. Of a file with several chains, that is this chain's entry.
 func (f *policyFlags) loadPolicy(command *cobra.Command, registry *client.Client) (policy.Policy, error) {
-	loaded, err := registry.LoadPolicy(command.Context(), f.nameOrPath)
-	overrideIfSet(command, "first-height", &loaded.FirstHeight, f.firstHeight)
-	return loaded, err
+	state, err := registry.GetRegistry(command.Context(), &bcrv1.GetRegistryRequest{})
+	if err != nil {
+		return policy.Policy{}, err
+	}
+	return f.resolvePolicy(command, common.HexToHash(state.GetRegistryId()), policy.GetRegistryCatalog(state))
+}
+
+func (f *policyFlags) resolvePolicy(command *cobra.Command, registryID common.Hash, catalog policy.Catalog) (policy.Policy, error) {
+	required, err := f.loadRequirements()
+	if err != nil {
+		return policy.Policy{}, err
+	}
+	resolved, err := required.Resolve(registryID, catalog)
+	overrideIfSet(command, "first-height", &resolved.FirstHeight, f.firstHeight)
+	return resolved, err
 }
 
 // overrideIfSet stores value in target if the command line has the named flag.

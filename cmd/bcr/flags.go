@@ -25,6 +25,8 @@ type connectionFlags struct {
 	registryURLs []string
 	gatewayURLs  []string
 	sourceURLs   []string
+	// loadedChains, unless nil, is the content of genesisPath, or the chain of chainName.
+	loadedChains []genesis.Chain
 }
 
 func (f *connectionFlags) bindFlags(command *cobra.Command) {

@@ -14,7 +14,7 @@ func TestMaxLagAcceptsDays(t *testing.T) {
 	flags, command, lenderPolicy := new(requirementFlags), new(cobra.Command), new(policy.Policy)
 	flags.bindRequirement(command)
 	require.NoError(t, command.ParseFlags([]string{"--max-lag=1d"}))
-	require.NoError(t, flags.overrideTail(command, lenderPolicy))
+	require.NoError(t, flags.applyOverrides(command, lenderPolicy))
 	require.Equal(t, 24*time.Hour, lenderPolicy.MaxLag)
 }
 

@@ -42,10 +42,7 @@ func (f *requirementFlags) bindRequirement(command *cobra.Command) {
 
 // buildRequirement returns the API form of lenderPolicy with the flags applied.
 func (f *requirementFlags) buildRequirement(command *cobra.Command, lenderPolicy policy.Policy) (*bcrv1.Policy, error) {
-	overrideIfSet(command, "min-bond", &lenderPolicy.MinBond, f.minBond)
-	overrideIfSet(command, "min-window", &lenderPolicy.MinWindow, f.minWindow)
-	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge)
-	if err := f.overrideTail(command, &lenderPolicy); err != nil {
+	if err := f.applyOverrides(command, &lenderPolicy); err != nil {
 		return nil, err
 	}
 	requirement := lenderPolicy.ToProtoAtTime(time.Now())
@@ -53,8 +50,8 @@ func (f *requirementFlags) buildRequirement(command *cobra.Command, lenderPolicy
 	return requirement, nil
 }
 
-// overrideTail applies --max-lag and --max-head-age to lenderPolicy.
-func (f *requirementFlags) overrideTail(command *cobra.Command, lenderPolicy *policy.Policy) error {
+// applyOverrides applies the flags that are not about a height to lenderPolicy.
+func (f *requirementFlags) applyOverrides(command *cobra.Command, lenderPolicy *policy.Policy) error {
 	maxLag, err := policy.ParseDuration(f.maxLag)
 	switch {
 	case f.maxLag == "off":
@@ -64,6 +61,9 @@ func (f *requirementFlags) overrideTail(command *cobra.Command, lenderPolicy *po
 	case command.Flags().Changed("max-head-age") && f.maxHeadAge <= 0:
 		return fmt.Errorf("--max-head-age must be a positive duration, got %s", f.maxHeadAge)
 	}
+	overrideIfSet(command, "min-bond", &lenderPolicy.MinBond, f.minBond)
+	overrideIfSet(command, "min-window", &lenderPolicy.MinWindow, f.minWindow)
+	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge)
 	overrideIfSet(command, "max-lag", &lenderPolicy.MaxLag, maxLag)
 	overrideIfSet(command, "max-head-age", &lenderPolicy.MaxHeadAge, f.maxHeadAge)
 	return nil

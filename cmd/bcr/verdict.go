@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -47,6 +49,9 @@ func newVerdictCommand() *cobra.Command {
 The exit code is 0 for CLEAN, 2 for EVENTS_FOUND, 3 for PENDING, 4 for UNKNOWN and 1 for an error.
 A book gives CSV, or JSON Lines under --json, and exits 0 only if every row is CLEAN.
 
+If --genesis has several chains and --chain names none, the verdict combines them all, or those that the policy file pins.
+It is the first of EVENTS_FOUND, UNKNOWN, PENDING and CLEAN that any chain has, and a silent chain is UNKNOWN.
+
 With --follow, a book gives a row for each wallet and then for each change of its verdict, until it is interrupted.
 It exits 1 if no replica has answered for 15 s.`,
 		Example: `  bcr verdict --wallet 0x... --policy never-liquidated --min-bond 1000 --max-age 6h
@@ -56,7 +61,20 @@ It exits 1 if no replica has answered for 15 s.`,
 		Args: cobra.NoArgs,
 	}
 	shared := bindClientFlags(command)
-	flags.connection, command.RunE = &shared.connectionFlags, shared.withClient(flags.printVerdicts)
+	flags.connection = &shared.connectionFlags
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if flags.cursorPath != "" && !flags.shouldFollow {
+			return errors.New("--cursor requires --follow")
+		}
+		chains, err := flags.loadCombinedChains(command, flags.connection)
+		if err = cmp.Or(err, flags.checkCertificatePath(command)); err != nil {
+			return err
+		}
+		if chains != nil {
+			return flags.printCombinedVerdicts(command, chains)
+		}
+		return shared.withClient(flags.printVerdicts)(command, arguments)
+	}
 	flags.bindRequirement(command)
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "the wallet's `address`")
 	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets, or - for standard input")
@@ -80,17 +98,11 @@ It exits 1 if no replica has answered for 15 s.`,
 }
 
 func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Client, _ []string) error {
-	if f.cursorPath != "" && !f.shouldFollow {
-		return errors.New("--cursor requires --follow")
-	}
 	lenderPolicy, err := f.loadPolicy(command, registry)
 	if err != nil {
 		return err
 	}
 	requirement, err := f.buildRequirement(command, lenderPolicy)
-	if err == nil {
-		err = f.checkCertificatePath(command)
-	}
 	if err != nil {
 		return err
 	}
@@ -130,20 +142,27 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 	if f.shouldFollow {
 		return f.followBook(command, registry, requirement, entries)
 	}
+	underwriter := book.Underwriter{Registry: registry, Policy: requirement, Format: f.getFormat(command)}
+	return f.writeBook(command, underwriter, entries, func(underwriter book.Underwriter, output io.Writer) (book.Summary, error) {
+		return f.certifyBook(command, registry, underwriter, entries, output)
+	})
+}
+
+// writeBook writes the verdicts of entries to --output, through certify if --certificate is set, and then a summary.
+func (f *verdictFlags) writeBook(
+	command *cobra.Command, underwriter book.Underwriter, entries []book.Entry, certify func(book.Underwriter, io.Writer) (book.Summary, error),
+) error {
 	progress := progressbar.DefaultSilent(int64(len(entries)))
 	if term.IsTerminal(int(os.Stderr.Fd())) && (f.outputPath != "" || !term.IsTerminal(int(os.Stdout.Fd()))) {
 		progress = progressbar.Default(int64(len(entries)), "wallets")
 	}
-	underwriter := book.Underwriter{
-		Registry:       registry,
-		Policy:         requirement,
-		Format:         f.getFormat(command),
-		ReportProgress: func(rowCount int) { _ = progress.Add(rowCount) },
-	}
+	unclaimedCounts := map[string]int{}
+	underwriter.ReportProgress = func(rowCount int) { _ = progress.Add(rowCount) }
+	underwriter.ReportUnclaimed = func(chain string) { unclaimedCounts[chain]++ }
 	var summary book.Summary
-	err = writeOutput(command, f.outputPath, func(output io.Writer) (err error) {
+	err := writeOutput(command, f.outputPath, func(output io.Writer) (err error) {
 		if f.certificatePath != "" {
-			summary, err = f.certifyBook(command, registry, underwriter, entries, output)
+			summary, err = certify(underwriter, output)
 		} else {
 			summary, err = underwriter.WriteVerdicts(command.Context(), entries, output)
 		}
@@ -158,6 +177,9 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 			fmt.Fprintf(command.ErrOrStderr(), "The first invalid row is on line %d: %v\n", entry.Line, entry.Err)
 			break
 		}
+	}
+	for _, chain := range slices.Sorted(maps.Keys(unclaimedCounts)) {
+		fmt.Fprintln(command.ErrOrStderr(), display.FormatUnclaimedAdvice(unclaimedCounts[chain], chain))
 	}
 	return requireClean(summary.GetWorstKind())
 }

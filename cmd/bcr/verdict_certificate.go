@@ -46,7 +46,10 @@ func (f *verdictFlags) newCertificateCheck(requested *bcrv1.Policy) (func(*bcrv1
 	}
 	var initial *genesis.Genesis
 	if f.connection.genesisPath != "" {
-		if initial, err = f.connection.loadGenesisWithSigners(); err != nil {
+		if initial, err = f.connection.loadGenesis(); err == nil {
+			err = f.connection.checkSigners(initial)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +63,7 @@ func (f *verdictFlags) newCertificateCheck(requested *bcrv1.Policy) (func(*bcrv1
 			required = initial.BuildRequirements(certified)
 		}
 		required.MaxAge = math.MaxInt64
-		switch err = verifyCertificate(signed, required, verdicts); {
+		switch err = signed.VerifyVerdicts(required, verdicts); {
 		case initial != nil && (errors.Is(err, certificate.ErrSignerSet) || errors.Is(err, certificate.ErrSignatures)):
 			return fmt.Errorf("the registry's certificate does not verify against %s; after a restore or a rotation of the signers, "+
 				"ask the operator for the current genesis file: %w", f.connection.genesisPath, err)
@@ -89,13 +92,7 @@ func (f *verdictFlags) checkCertifiedVerdict(requested *bcrv1.Policy, response *
 func (f *verdictFlags) certifyBook(
 	command *cobra.Command, registry *client.Client, underwriter book.Underwriter, entries []book.Entry, output io.Writer,
 ) (summary book.Summary, err error) {
-	walletCount := 0
-	for _, entry := range entries {
-		if entry.Err == nil {
-			walletCount++
-		}
-	}
-	if underwriter.Certifier, err = registry.NewBookCertifier(walletCount); err != nil {
+	if underwriter.Certifier, err = registry.NewBookCertifier(countWallets(entries)); err != nil {
 		return nil, err
 	}
 	if underwriter.Certifier.VerifyBatch, err = f.newCertificateCheck(underwriter.Policy); err != nil {
@@ -112,4 +109,13 @@ func (f *verdictFlags) certifyBook(
 		return nil, err
 	}
 	return summary, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, merged, leaves) })
+}
+
+func countWallets(entries []book.Entry) (walletCount int) {
+	for _, entry := range entries {
+		if entry.Err == nil {
+			walletCount++
+		}
+	}
+	return walletCount
 }

@@ -15,7 +15,6 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// followBook returns nil after an interrupt.
 func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy, entries []book.Entry) error {
 	follower := book.Follower{Policy: requirement, Format: f.getFormat(command), CursorPath: f.cursorPath}
 	follower.FollowVerdicts = func(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
@@ -24,6 +23,24 @@ func (f *verdictFlags) followBook(command *cobra.Command, registry *client.Clien
 	if f.listsOutageWallets {
 		follower.FollowAfterOutage = registry.FollowVerdicts
 	}
+	return f.writeChanges(command, follower, entries)
+}
+
+func (f *verdictFlags) followCombinedBook(command *cobra.Command, combined *client.Combined, format book.Format, entries []book.Entry) error {
+	follower := book.Follower{Format: format, CursorPath: f.cursorPath}
+	follower.FollowVerdicts = func(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+		return combined.FollowBook(ctx, request.GetWallets(), request.GetCursors(), follower.IsInOutage(), handle)
+	}
+	if f.listsOutageWallets {
+		follower.FollowAfterOutage = func(ctx context.Context, request *bcrv1.StreamVerdictsRequest, handle func(*bcrv1.StreamVerdictsResponse) error) error {
+			return combined.FollowVerdicts(ctx, request.GetWallets(), request.GetCursors(), handle)
+		}
+	}
+	return f.writeChanges(command, follower, entries)
+}
+
+// writeChanges returns nil after an interrupt.
+func (f *verdictFlags) writeChanges(command *cobra.Command, follower book.Follower, entries []book.Entry) error {
 	output := command.OutOrStdout()
 	if f.outputPath != "" && f.outputPath != standardStreamPath {
 		file, err := f.openChangeLog(command)

@@ -24,14 +24,22 @@ func (f *verdictFlags) setCoveredTime(text string) (err error) {
 	return nil
 }
 
-// fetchVerdict returns the verdict on --wallet once it meets --covers, and writes --certificate if it is set.
-func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy) (*bcrv1.GetVerdictResponse, error) {
-	ctx, attemptCount := command.Context(), 0
-	var certified *bcrv1.CertifyVerdictResponse
-	response, err := client.WaitUntilCovered(ctx, f.coveredTime, func() (_ *bcrv1.GetVerdictResponse, err error) {
+// newWaitReporter returns a function for each attempt of --covers, which explains the wait once.
+func (f *verdictFlags) newWaitReporter(command *cobra.Command) func() {
+	attemptCount := 0
+	return func() {
 		if attemptCount++; attemptCount == 2 {
 			fmt.Fprintf(command.ErrOrStderr(), "Waiting for a finalized block after %s. A public chain takes 15 to 30 minutes.\n", f.coveredTime.Format(time.RFC3339))
 		}
+	}
+}
+
+// fetchVerdict returns the verdict on --wallet once it meets --covers, and writes --certificate if it is set.
+func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Client, requirement *bcrv1.Policy) (*bcrv1.GetVerdictResponse, error) {
+	ctx, reportAttempt := command.Context(), f.newWaitReporter(command)
+	var certified *bcrv1.CertifyVerdictResponse
+	response, err := client.WaitUntilCovered(ctx, f.coveredTime, func() (_ *bcrv1.GetVerdictResponse, err error) {
+		reportAttempt()
 		current := book.AdvanceLenderClock(requirement)
 		if f.certificatePath == "" {
 			return registry.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: f.wallet, Policy: current})
@@ -45,7 +53,7 @@ func (f *verdictFlags) fetchVerdict(command *cobra.Command, registry *client.Cli
 	if err := f.checkCertifiedVerdict(requirement, certified); err != nil {
 		return nil, err
 	}
-	return response, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, certified.GetCertificate(), nil) })
+	return response, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, certified.GetCertificate()) })
 }
 
 // fetchEventTimestamp returns 0 without an event, or if no replica has its header yet. The verdict stands without it.

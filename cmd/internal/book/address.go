@@ -45,18 +45,21 @@ func splitAddress(cell string) (prefix, address string) {
 	return prefix, address
 }
 
-// parseWallet returns the address in cell. A chain prefix must name chainID.
-func parseWallet(cell string, chainID uint64) (common.Address, error) {
+// parseWallet returns the address in cell. A chain prefix must name one of chainIDs.
+func parseWallet(cell string, chainIDs []uint64) (common.Address, error) {
 	prefix, text := splitAddress(cell)
 	address, err := hexfield.ParseAddress("wallet", text)
 	if err != nil || prefix == "" {
 		return address, err
 	}
-	name, expected := strings.ToLower(strings.TrimSuffix(prefix, ":")), "eip155:"+strconv.FormatUint(chainID, 10)
-	if chain, isKnown := chainsByShortName[name]; name != expected && (!isKnown || uint64(chain) != chainID) {
-		return common.Address{}, fmt.Errorf("wallet: the prefix %.40q does not name the registry's chain, %s", name, expected)
+	name, expected := strings.ToLower(strings.TrimSuffix(prefix, ":")), make([]string, len(chainIDs))
+	for i, chainID := range chainIDs {
+		expected[i] = "eip155:" + strconv.FormatUint(chainID, 10)
+		if chain, isKnown := chainsByShortName[name]; name == expected[i] || isKnown && uint64(chain) == chainID {
+			return address, nil
+		}
 	}
-	return address, nil
+	return common.Address{}, fmt.Errorf("wallet: the prefix %.40q does not name the registry's chain, %s", name, strings.Join(expected, " or "))
 }
 
 // hasAddressSyntax reports whether cell is in a notation of parseWallet, whatever its chain and checksum.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -33,10 +34,6 @@ type Follower struct {
 	// OmitsHeader continues the CSV of an earlier run.
 	OmitsHeader bool
 }
-
-// unconfirmedCursor replaces a cursor while a later row is being written. It is that of no verdict, so a stream that resumes from
-// it reports each of the wallet's events. From the cursor 0 it would report only the latest.
-const unconfirmedCursor = 1 << 61
 
 // changeWriter is one run of a Follower.
 type changeWriter struct {
@@ -90,12 +87,12 @@ func (w *changeWriter) buildRequest() *bcrv1.StreamVerdictsRequest {
 	return request
 }
 
-// getWalletCursor returns the cursor that all entries of a wallet have, or else unconfirmedCursor.
+// getWalletCursor returns the cursor that all entries of a wallet have, or else client.UnconfirmedCursor.
 func (w *changeWriter) getWalletCursor(walletIndex int) uint64 {
 	cursor := w.cursors.getCursor(w.starts[walletIndex])
 	for i := w.starts[walletIndex] + 1; i < w.starts[walletIndex+1]; i++ {
 		if w.cursors.getCursor(i) != cursor {
-			return unconfirmedCursor
+			return client.UnconfirmedCursor
 		}
 	}
 	return cursor
@@ -155,10 +152,10 @@ func (w *changeWriter) writeResponse(response *bcrv1.StreamVerdictsResponse) err
 	return nil
 }
 
-// invalidateCursor reports whether the entry at index had a cursor, which it replaces with unconfirmedCursor.
+// invalidateCursor reports whether the entry at index had a cursor, which it replaces with client.UnconfirmedCursor.
 func (w *changeWriter) invalidateCursor(index int) (hadCursor bool) {
 	if hadCursor = w.cursors.getCursor(index) != 0; hadCursor {
-		w.cursors.setCursor(index, unconfirmedCursor)
+		w.cursors.setCursor(index, client.UnconfirmedCursor)
 	}
 	return hadCursor
 }
@@ -168,7 +165,7 @@ func (w *changeWriter) encodeChanges(output io.Writer, commitIndex uint64, chang
 		var row result
 		for i, change := range changes {
 			if i == 0 || change.VerdictChange != changes[i-1].VerdictChange {
-				row = newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason(), Event: change.GetEvent()})
+				row = w.newChangeResult(commitIndex, change.VerdictChange)
 				row.Time = time.Now().UTC().Format(time.RFC3339)
 			}
 			entry := w.entries[change.index]

@@ -61,7 +61,7 @@ func (w *changeWriter) followUntilOutageEnds(ctx context.Context) error {
 // writeOutage writes the row without a wallet that starts or ends an outage.
 func (w *changeWriter) writeOutage(commitIndex uint64, change *bcrv1.VerdictChange) error {
 	isStart, path := change.GetKind() != bcrv1.VerdictKind_VERDICT_KIND_CLEAN, w.CursorPath+outageSuffix
-	row := newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason()})
+	row := w.newChangeResult(commitIndex, change)
 	row.Time, row.Detail = time.Now().UTC().Format(time.RFC3339), "The outage has ended, so each wallet's last row holds again."
 	if isStart {
 		row.Detail = "An outage has begun, so this verdict replaces every CLEAN until it ends. " + change.GetRemedy()

@@ -76,9 +76,9 @@ func (r row) findCells(text string) (columns []int) {
 	return columns
 }
 
-func (r row) toEntry(walletColumn int, keptColumns []int, chainID uint64) Entry {
+func (r row) toEntry(walletColumn int, keptColumns []int, chainIDs []uint64) Entry {
 	entry := Entry{Line: r.line, KeptCells: make([]string, len(keptColumns))}
-	entry.Wallet, entry.Err = parseWallet(r.getCell(walletColumn), chainID)
+	entry.Wallet, entry.Err = parseWallet(r.getCell(walletColumn), chainIDs)
 	for i, column := range keptColumns {
 		if column < len(r.cells) {
 			entry.KeptCells[i] = strings.Clone(r.cells[column]) // A cell shares the memory of its whole row.
@@ -87,8 +87,8 @@ func (r row) toEntry(walletColumn int, keptColumns []int, chainID uint64) Entry 
 	return entry
 }
 
-// Read returns an entry for every row of a UTF-8 CSV that is below the header and not blank. chainID is that of the registry.
-func Read(input io.Reader, columns Columns, chainID uint64) ([]Entry, error) {
+// Read returns an entry for every row of a UTF-8 CSV that is below the header and not blank. chainIDs are those of the registries.
+func Read(input io.Reader, columns Columns, chainIDs ...uint64) ([]Entry, error) {
 	limited := &io.LimitedReader{R: input, N: maxFileSize + 1}
 	reader, err := newCSVReader(limited)
 	if err != nil {
@@ -120,7 +120,7 @@ func Read(input io.Reader, columns Columns, chainID uint64) ([]Entry, error) {
 			if err := layout.checkRow(row); err != nil {
 				return nil, err
 			}
-			chunk[i] = row.toEntry(layout.walletColumn, keptColumns, chainID)
+			chunk[i] = row.toEntry(layout.walletColumn, keptColumns, chainIDs)
 		}
 		chunks, entryCount = append(chunks, chunk), entryCount+len(chunk)
 		rows, err = readRows(reader)

@@ -32,6 +32,8 @@ type Format struct {
 	KeptColumns []string
 	// JSONLines selects JSON Lines instead of CSV.
 	JSONLines bool
+	// Chains has the name of each part of a combined verdict. It is nil for the verdicts of one chain.
+	Chains []string
 
 	isChangeLog bool
 }
@@ -39,10 +41,23 @@ type Format struct {
 // result is one output row. A 64-bit integer is a decimal string, as in the API's JSON, and is empty where it
 // does not apply. Only Input can start with text from the input.
 type result struct {
-	Time             string `json:"time,omitempty"`
-	Line             int    `json:"line"`
+	Time string `json:"time,omitempty"`
+	Line int    `json:"line"`
+	verdictFields
+	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it and Parts.
+	Input map[string]string `json:"input,omitempty"`
+	Parts []partResult      `json:"parts,omitempty"`
+
+	kind      bcrv1.VerdictKind
+	keptCells []string
+	parts     []*bcrv1.VerdictPart
+}
+
+// verdictFields is what a row and a part of it have in common.
+type verdictFields struct {
 	Wallet           string `json:"wallet,omitempty"`
 	Verdict          string `json:"verdict"`
+	Chain            string `json:"chain,omitempty"`
 	FromHeight       string `json:"from_height,omitempty"`
 	ThroughHeight    string `json:"through_height,omitempty"`
 	ThroughTimestamp string `json:"through_timestamp,omitempty"`
@@ -59,11 +74,6 @@ type result struct {
 	ChainID          string `json:"chain_id,omitempty"`
 	// PolicyVersion is only in JSON Lines.
 	PolicyVersion string `json:"policy_version,omitempty"`
-	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it.
-	Input map[string]string `json:"input,omitempty"`
-
-	kind      bcrv1.VerdictKind
-	keptCells []string
 }
 
 // forEntry returns r as the result of entry.
@@ -73,7 +83,7 @@ func (r result) forEntry(entry *Entry) result {
 }
 
 func newInvalidResult(entry *Entry) result {
-	return result{Verdict: formatKind(Invalid), Detail: entry.Err.Error()}.forEntry(entry)
+	return result{verdictFields: verdictFields{Verdict: formatKind(Invalid), Detail: entry.Err.Error()}}.forEntry(entry)
 }
 
 func formatKind(kind bcrv1.VerdictKind) string {
@@ -84,7 +94,7 @@ func formatKind(kind bcrv1.VerdictKind) string {
 }
 
 func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
-	row := result{
+	row := result{kind: verdict.GetKind(), verdictFields: verdictFields{
 		Wallet:         verdict.GetWallet(),
 		Verdict:        formatKind(verdict.GetKind()),
 		CommitIndex:    strconv.FormatUint(commitIndex, 10),
@@ -93,15 +103,12 @@ func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 		SweptHeight:    display.FormatOptionalHeight(verdict.SweptHeight),
 		RequiredHeight: display.FormatOptionalHeight(verdict.RequiredHeight),
 		PolicyVersion:  verdict.GetPolicyVersion(),
-		kind:           verdict.GetKind(),
-	}
+		Detail:         formatDetail(verdict),
+	}}
 	if verdict.GetChainId() != 0 {
 		row.ChainID = strconv.FormatUint(verdict.GetChainId(), 10)
 	}
-	if timestamp := verdict.GetSweptTimestamp(); timestamp != 0 {
-		row.SweptTimestamp = strconv.FormatUint(timestamp, 10)
-		row.SweptAgeSeconds = strconv.FormatInt(max(time.Now().Unix()-int64(timestamp), 0), 10)
-	}
+	row.setSweptTimestamp(verdict.GetSweptTimestamp())
 	if coverage := verdict.GetCoverage(); coverage != nil {
 		row.FromHeight = strconv.FormatUint(coverage.GetFromHeight(), 10)
 		row.ThroughHeight = strconv.FormatUint(coverage.GetThroughHeight(), 10)
@@ -109,6 +116,17 @@ func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 		row.BurnIfRefuted = strconv.FormatUint(coverage.GetBurnIfRefuted(), 10)
 		row.BondsReturned = new(coverage.GetBondsReturned())
 	}
+	return row
+}
+
+func (f *verdictFields) setSweptTimestamp(timestamp uint64) {
+	if timestamp != 0 {
+		f.SweptTimestamp = strconv.FormatUint(timestamp, 10)
+		f.SweptAgeSeconds = strconv.FormatInt(max(time.Now().Unix()-int64(timestamp), 0), 10)
+	}
+}
+
+func formatDetail(verdict *bcrv1.Verdict) string {
 	var details []string
 	if event := verdict.GetEvent(); event != nil {
 		details = append(details, display.FormatEvent(event))
@@ -119,8 +137,7 @@ func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 	if verdict.GetRemedy() != "" {
 		details = append(details, verdict.GetRemedy())
 	}
-	row.Detail = strings.Join(details, ", ")
-	return row
+	return strings.Join(details, ", ")
 }
 
 func (f Format) encodeResults(output io.Writer, results iter.Seq[result], needsHeader bool) error {
@@ -144,7 +161,7 @@ func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) erro
 	encoder, input := json.NewEncoder(output), make(map[string]string)
 	var row result
 	for row = range results {
-		row.Input = input
+		row.Input, row.Parts = input, listPartResults(row.parts)
 		clear(input)
 		for column, cell := range row.keptCells {
 			input[f.KeptColumns[column]] = cell
@@ -159,9 +176,12 @@ func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) erro
 func (f Format) appendCells(record []string, row *result) []string {
 	// Where the semicolon is the list separator, a spreadsheet starts a new cell after one.
 	line, detail := strconv.Itoa(row.Line), strings.ReplaceAll(row.Detail, ";", `\x3b`)
-	if f.isChangeLog {
+	switch {
+	case f.isChangeLog:
 		record = append(record, row.Time, line, row.Wallet, row.Verdict, row.Reason, row.CommitIndex, detail)
-	} else {
+	case f.Chains != nil:
+		record = append(record, line, row.Wallet, row.Verdict, row.Chain, row.Reason, detail, row.SweptTimestamp, row.SweptAgeSeconds)
+	default:
 		var bondsReturned string
 		if row.BondsReturned != nil {
 			bondsReturned = strconv.FormatBool(*row.BondsReturned)
@@ -172,17 +192,28 @@ func (f Format) appendCells(record []string, row *result) []string {
 	for _, cell := range row.keptCells {
 		record = append(record, escapeFormula(cell))
 	}
-	if !f.isChangeLog {
-		record = append(record, row.SweptTimestamp, row.SweptAgeSeconds)
+	switch {
+	case f.isChangeLog && f.Chains != nil:
+		return append(record, row.Chain, formatParts(row.parts))
+	case f.isChangeLog:
+		return record
+	case f.Chains != nil:
+		return f.appendPartCells(record, row.parts)
+	default:
+		return append(record, row.SweptTimestamp, row.SweptAgeSeconds)
 	}
-	return record
 }
 
 // buildCSVHeader prefixes the name of a kept column with "input_" if another column has that name.
 func (f Format) buildCSVHeader() []string {
 	header, trailing := slices.Clone(csvHeader), trailingHeader
-	if f.isChangeLog {
+	switch {
+	case f.isChangeLog && f.Chains != nil:
+		header, trailing = slices.Clone(changeHeader), combinedChangeHeader
+	case f.isChangeLog:
 		header, trailing = slices.Clone(changeHeader), nil
+	case f.Chains != nil:
+		header, trailing = slices.Clone(combinedHeader), f.listPartColumns()
 	}
 	for _, name := range f.KeptColumns {
 		for slices.ContainsFunc(slices.Concat(header, trailing), func(existing string) bool { return strings.EqualFold(existing, name) }) {

@@ -17,8 +17,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/encoding/verdictrank"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -34,6 +36,8 @@ const (
 	Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
 )
 
+var unclaimedReason = display.FormatVerdictReason(bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED)
+
 // Summary counts the rows of each kind.
 type Summary map[bcrv1.VerdictKind]int
 
@@ -46,16 +50,14 @@ func (s Summary) String() string {
 	return strings.Join(counts, ", ")
 }
 
-// GetWorstKind returns the first of Invalid, EVENTS_FOUND, UNKNOWN and PENDING that a row has, or else CLEAN.
+// GetWorstKind returns Invalid if a row is, and otherwise the combined kind of the rows.
 func (s Summary) GetWorstKind() bcrv1.VerdictKind {
-	for _, kind := range []bcrv1.VerdictKind{
-		Invalid, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, bcrv1.VerdictKind_VERDICT_KIND_PENDING,
-	} {
-		if s[kind] > 0 {
-			return kind
-		}
+	if s[Invalid] > 0 {
+		return Invalid
 	}
-	return bcrv1.VerdictKind_VERDICT_KIND_CLEAN
+	kinds := slices.DeleteFunc(slices.Collect(maps.Keys(s)), func(kind bcrv1.VerdictKind) bool { return s[kind] == 0 })
+	kind, _ := verdictrank.SelectWorst(len(kinds), func(index int) bcrv1.VerdictKind { return kinds[index] })
+	return kind
 }
 
 // Underwriter gets the verdicts of a book under one policy.
@@ -64,9 +66,14 @@ type Underwriter struct {
 	Policy   *bcrv1.Policy
 	// Certifier, unless nil, requests the verdicts in place of Registry. Its wallets are the valid entries.
 	Certifier *client.BookCertifier
+	// Combined and CombinedCertifier replace the fields above if Format.Chains is set.
+	Combined          *client.Combined
+	CombinedCertifier *client.CombinedCertifier
 	Format
 	// ReportProgress is called with the row count of each batch that is written, never concurrently.
 	ReportProgress func(rowCount int)
+	// ReportUnclaimed, unless nil, is called likewise for each row that is HISTORY_UNCLAIMED. chain is empty without Format.Chains.
+	ReportUnclaimed func(chain string)
 }
 
 // WriteVerdicts writes one result for each entry, in order. Batches are requested concurrently, and each is
@@ -102,7 +109,9 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 				return err
 			}
 			for i := range results {
-				summary[results[i].kind]++
+				if summary[results[i].kind]++; results[i].Reason == unclaimedReason && u.ReportUnclaimed != nil {
+					u.ReportUnclaimed(results[i].Chain)
+				}
 			}
 			u.ReportProgress(len(results))
 			close(written)
@@ -137,10 +146,15 @@ func (t *batchTimer) finishBatch(batchIndex int) (isDelayed bool) {
 }
 
 func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {
-	if u.Certifier == nil {
+	var sizes []int
+	switch {
+	case u.Certifier != nil:
+		sizes = u.Certifier.ListBatchSizes()
+	case u.CombinedCertifier != nil:
+		sizes = u.CombinedCertifier.ListBatchSizes()
+	default:
 		return slices.Collect(slices.Chunk(entries, batchSize))
 	}
-	sizes := u.Certifier.ListBatchSizes()
 	for _, walletCount := range sizes[:len(sizes)-1] {
 		end := 0
 		for ; walletCount > 0; end++ {
@@ -153,27 +167,41 @@ func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {
 	return append(batches, entries)
 }
 
-func (u Underwriter) fetchVerdicts(ctx context.Context, batchIndex int, request *bcrv1.BatchGetVerdictsRequest) (*bcrv1.BatchGetVerdictsResponse, error) {
-	if u.Certifier == nil {
-		return u.Registry.BatchGetVerdicts(ctx, request)
+// fetchWalletResults returns a result for each of wallets.
+func (u Underwriter) fetchWalletResults(ctx context.Context, batchIndex int, wallets []string) ([]result, error) {
+	if u.Combined != nil {
+		return u.fetchCombinedResults(ctx, batchIndex, wallets)
 	}
-	response, err := u.Certifier.CertifyBatch(ctx, batchIndex, &bcrv1.CertifyBookRequest{Wallets: request.GetWallets(), Policy: request.GetPolicy()})
-	return &bcrv1.BatchGetVerdictsResponse{CommitIndex: response.GetCommitIndex(), Verdicts: response.GetVerdicts()}, err
+	var response interface {
+		GetCommitIndex() uint64
+		GetVerdicts() []*bcrv1.Verdict
+	}
+	var err error
+	if lenderPolicy := AdvanceLenderClock(u.Policy); u.Certifier == nil {
+		response, err = u.Registry.BatchGetVerdicts(ctx, &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: lenderPolicy})
+	} else {
+		response, err = u.Certifier.CertifyBatch(ctx, batchIndex, &bcrv1.CertifyBookRequest{Wallets: wallets, Policy: lenderPolicy})
+	}
+	results := make([]result, len(response.GetVerdicts()))
+	for i, verdict := range response.GetVerdicts() {
+		results[i] = newResult(response.GetCommitIndex(), verdict)
+	}
+	return results, err
 }
 
 func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries []Entry) ([]result, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	request := &bcrv1.BatchGetVerdictsRequest{Policy: AdvanceLenderClock(u.Policy)}
+	wallets := make([]string, 0, len(entries))
 	for _, entry := range entries {
 		if entry.Err == nil {
-			request.Wallets = append(request.Wallets, hexfield.FormatAddress(entry.Wallet))
+			wallets = append(wallets, hexfield.FormatAddress(entry.Wallet))
 		}
 	}
-	response, err := u.fetchVerdicts(ctx, batchIndex, request)
+	results, err := u.fetchWalletResults(ctx, batchIndex, wallets)
 	// Wallets with many claims can make the response too large.
-	if middle := len(entries) / 2; middle > 0 && u.Certifier == nil && apierror.ReasonOf(err) == apierror.LimitExceeded {
+	if middle := len(entries) / 2; middle > 0 && u.Certifier == nil && u.CombinedCertifier == nil && apierror.ReasonOf(err) == apierror.LimitExceeded {
 		firstHalf, firstErr := u.fetchResults(ctx, batchIndex, entries[:middle])
 		secondHalf, secondErr := u.fetchResults(ctx, batchIndex, entries[middle:])
 		return append(firstHalf, secondHalf...), cmp.Or(firstErr, secondErr)
@@ -181,17 +209,18 @@ func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries [
 	if err != nil {
 		return nil, fmt.Errorf("get the verdicts from line %d: %w", entries[0].Line, err)
 	}
-	verdicts := response.GetVerdicts()
-	if len(verdicts) != len(request.Wallets) {
-		return nil, fmt.Errorf("the registry returned %d verdicts for %d wallets", len(verdicts), len(request.Wallets))
+	if len(results) != len(wallets) {
+		return nil, fmt.Errorf("the registry returned %d verdicts for %d wallets", len(results), len(wallets))
 	}
-	results := make([]result, len(entries))
-	for i, entry := range entries {
-		if entry.Err != nil {
-			results[i] = newInvalidResult(&entry)
-			continue
+	// From the end, each wallet's result moves to the index of its entry.
+	walletIndex, results := len(wallets), append(results, make([]result, len(entries)-len(wallets))...)
+	for i := len(entries) - 1; i >= 0; i-- {
+		if entries[i].Err != nil {
+			results[i] = newInvalidResult(&entries[i])
+		} else {
+			walletIndex--
+			results[i] = results[walletIndex].forEntry(&entries[i])
 		}
-		results[i], verdicts = newResult(response.GetCommitIndex(), verdicts[0]).forEntry(&entry), verdicts[1:]
 	}
 	return results, nil
 }

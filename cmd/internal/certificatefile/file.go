@@ -1,5 +1,8 @@
 // Package certificatefile reads and writes certificate files. A file is a bcr.v1.Certificate in JSON. That of a whole book
 // continues with one line for each leaf: [wallet, kind, final height, swept height, swept timestamp], all as strings.
+//
+// For several chains, the file starts with a bcr.v1.CombinedCertificate instead. The leaves of each part then follow those of the
+// part before it, and all parts have the same number.
 package certificatefile
 
 import (
@@ -12,8 +15,10 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/ethereum/go-ethereum/common"
 	fastjson "github.com/segmentio/encoding/json"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -26,48 +31,112 @@ const (
 	maxCertificateBytes = 8 << 20
 )
 
-// Write writes message on one line, and then leaves.
-func Write(output io.Writer, message *bcrv1.Certificate, leaves []certificate.Verdict) error {
+var errUnknownFormat = errors.New("expected a file that bcr verdict --certificate wrote")
+
+// File is the content of a certificate file.
+type File struct {
+	// Combined has one part unless IsCombined is set.
+	certificate.Combined
+	IsCombined bool
+	// Verdicts has the signed verdicts of each part: the leaves of a whole book, or else one.
+	Verdicts [][]certificate.Verdict
+}
+
+// Write writes message on one line, and then the leaves of each part.
+func Write[Message interface {
+	*bcrv1.Certificate | *bcrv1.CombinedCertificate
+	proto.Message
+}](output io.Writer, message Message, leaves ...[]certificate.Verdict) error {
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
 	if err != nil {
 		return err
 	}
 	buffered := bufio.NewWriterSize(output, 1<<20)
 	fmt.Fprintf(buffered, "%s\n", encoded)
-	for _, leaf := range leaves {
-		fmt.Fprintf(buffered, `["%s","%d","%d","%d","%d"]`+"\n",
-			hexfield.FormatAddress(leaf.Wallet), int32(leaf.Kind), leaf.FinalHeight, leaf.SweptHeight, leaf.SweptTimestamp)
+	for _, partLeaves := range leaves {
+		for _, leaf := range partLeaves {
+			fmt.Fprintf(buffered, `["%s","%d","%d","%d","%d"]`+"\n",
+				hexfield.FormatAddress(leaf.Wallet), int32(leaf.Kind), leaf.FinalHeight, leaf.SweptHeight, leaf.SweptTimestamp)
+		}
 	}
 	return buffered.Flush()
 }
 
 // Read is the inverse of Write. It verifies nothing.
-func Read(input io.Reader) (*certificate.Certificate, []certificate.Verdict, error) {
+func Read(input io.Reader) (*File, error) {
 	var encoded json.RawMessage
-	decoder, message := json.NewDecoder(io.LimitReader(input, maxCertificateBytes)), new(bcrv1.Certificate)
-	if decoder.Decode(&encoded) != nil || protojson.Unmarshal(encoded, message) != nil {
-		return nil, nil, errors.New("expected a file that bcr verdict --certificate wrote")
+	decoder := json.NewDecoder(io.LimitReader(input, maxCertificateBytes))
+	if decoder.Decode(&encoded) != nil {
+		return nil, errUnknownFormat
 	}
-	parsed, err := certificate.FromProto(message)
+	file, err := parseCertificate(encoded)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	isBook := file.Parts[0].Verdict == nil
 	var leaves []certificate.Verdict
 	lines := bufio.NewScanner(io.MultiReader(decoder.Buffered(), input))
 	for lines.Scan() {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
-		if parsed.Verdict != nil {
-			return nil, nil, errors.New("the certificate of one wallet is followed by other content")
+		if !isBook {
+			return nil, errors.New("the certificate of one wallet is followed by other content")
 		}
 		leaf, err := parseLeaf(lines.Bytes())
 		if err != nil {
-			return nil, nil, fmt.Errorf("verdict %d: %w", len(leaves)+1, err)
+			return nil, fmt.Errorf("verdict %d: %w", len(leaves)+1, err)
 		}
 		leaves = append(leaves, leaf)
 	}
-	return parsed, leaves, lines.Err()
+	if err := lines.Err(); err != nil {
+		return nil, err
+	}
+	if len(leaves)%len(file.Parts) != 0 {
+		return nil, fmt.Errorf("the file has %d verdicts, but each of its %d chains must have the same number", len(leaves), len(file.Parts))
+	}
+	walletCount := len(leaves) / len(file.Parts)
+	for i, part := range file.Parts {
+		switch {
+		case isBook != (part.Verdict == nil):
+			return nil, errors.New("the file mixes certificates of a wallet and of a whole book")
+		case isBook:
+			file.Verdicts = append(file.Verdicts, leaves[i*walletCount:][:walletCount])
+		default:
+			file.Verdicts = append(file.Verdicts, []certificate.Verdict{*part.Verdict})
+		}
+	}
+	return file, nil
+}
+
+// parseCertificate returns a File with at least one part, and without Verdicts.
+func parseCertificate(encoded []byte) (*File, error) {
+	single, combined := new(bcrv1.Certificate), new(bcrv1.CombinedCertificate)
+	if protojson.Unmarshal(encoded, single) == nil {
+		part, err := certificate.FromProto(single)
+		return &File{Combined: certificate.Combined{Parts: []*certificate.Certificate{part}}}, err
+	}
+	if protojson.Unmarshal(encoded, combined) != nil || len(combined.GetParts()) == 0 {
+		return nil, errUnknownFormat
+	}
+	parsed, err := certificate.CombinedFromProto(combined)
+	if err != nil {
+		return nil, err
+	}
+	return &File{Combined: *parsed, IsCombined: true}, nil
+}
+
+// ExtractWallet returns the file of wallet alone. It verifies no signature.
+func (f *File) ExtractWallet(wallet common.Address) (*File, error) {
+	combined, err := f.Combined.ExtractWallet(f.Verdicts, wallet)
+	if err != nil {
+		return nil, err
+	}
+	extracted := &File{Combined: *combined, IsCombined: f.IsCombined}
+	for _, part := range combined.Parts {
+		extracted.Verdicts = append(extracted.Verdicts, []certificate.Verdict{*part.Verdict})
+	}
+	return extracted, nil
 }
 
 func parseLeaf(line []byte) (certificate.Verdict, error) {

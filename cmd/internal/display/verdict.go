@@ -44,35 +44,44 @@ func FormatVerdict(response *bcrv1.GetVerdictResponse, policyName string, eventT
 	if verdict.GetChainId() != 0 {
 		rows.addRow("Chain\t%d", verdict.GetChainId())
 	}
+	rows.addEvidence(verdict, response.GetCommitIndex(), eventTimestamp)
+	return rows.String()
+}
+
+func (t *table) addReason(verdict *bcrv1.Verdict) {
 	if verdict.GetRemedy() != "" {
-		rows.addRow("Reason\t%s: %s", FormatVerdictReason(verdict.GetReason()), verdict.GetRemedy())
+		t.addRow("Reason\t%s: %s", FormatVerdictReason(verdict.GetReason()), verdict.GetRemedy())
 	}
+}
+
+// addEvidence adds what verdict rests on, or what it lacks.
+func (t *table) addEvidence(verdict *bcrv1.Verdict, commitIndex, eventTimestamp uint64) {
+	t.addReason(verdict)
 	if coverage := verdict.GetCoverage(); coverage != nil {
-		rows.addCoverage(coverage)
+		t.addCoverage(coverage)
 	}
 	if event := verdict.GetEvent(); event != nil {
-		rows.addRow("Event\t%s", FormatEvent(event))
+		t.addRow("Event\t%s", FormatEvent(event))
 		if eventTimestamp != 0 {
-			rows.addRow("Event block\t%s", formatTimestampWithAge(eventTimestamp))
+			t.addRow("Event block\t%s", formatTimestampWithAge(eventTimestamp))
 		}
-		rows.addRow("Contract\t%s", event.GetContract())
-		rows.addRow("Claim\t%s", verdict.GetEventClaimId())
+		t.addRow("Contract\t%s", event.GetContract())
+		t.addRow("Claim\t%s", verdict.GetEventClaimId())
 	} else {
-		rows.addRow("Final height\t%s", cmp.Or(FormatOptionalHeight(verdict.FinalHeight), "none"))
-		rows.addRow("Swept height\t%s", cmp.Or(FormatOptionalHeight(verdict.SweptHeight), "none"))
+		t.addRow("Final height\t%s", cmp.Or(FormatOptionalHeight(verdict.FinalHeight), "none"))
+		t.addRow("Swept height\t%s", cmp.Or(FormatOptionalHeight(verdict.SweptHeight), "none"))
 		if verdict.SweptHeight != nil {
-			rows.addRow("Swept block\t%s; the verdict says nothing about later blocks", formatTimestampWithAge(verdict.GetSweptTimestamp()))
+			t.addRow("Swept block\t%s; the verdict says nothing about later blocks", formatTimestampWithAge(verdict.GetSweptTimestamp()))
 		}
-		rows.addRow("Required height\t%s", cmp.Or(FormatOptionalHeight(verdict.RequiredHeight), "none: this verdict says nothing about the latest blocks"))
+		t.addRow("Required height\t%s", cmp.Or(FormatOptionalHeight(verdict.RequiredHeight), "none: this verdict says nothing about the latest blocks"))
 	}
 	for _, gap := range verdict.GetGaps() {
-		rows.addRow("Not covered\t%s", FormatGap(gap))
+		t.addRow("Not covered\t%s", FormatGap(gap))
 	}
 	if verdict.GetGapsTruncated() {
-		rows.addRow("Note\tthe coverage is fragmented, so these gaps include covered heights or terms")
+		t.addRow("Note\tthe coverage is fragmented, so these gaps include covered heights or terms")
 	}
-	rows.addRow("Commit index\t%d", response.GetCommitIndex())
-	return rows.String()
+	t.addRow("Commit index\t%d", commitIndex)
 }
 
 func formatTimestampWithAge(seconds uint64) string {
@@ -114,4 +123,14 @@ func joinItems(items []string, totalCount int, separator string) string {
 		return strings.Join(items, separator)
 	}
 	return fmt.Sprintf("%s%sand %d more", strings.Join(items, separator), separator, totalCount-len(items))
+}
+
+// FormatUnclaimedAdvice says how to cover walletCount wallets that are HISTORY_UNCLAIMED on chain, which may be empty.
+func FormatUnclaimedAdvice(walletCount int, chain string) string {
+	location, flag := "", ""
+	if chain != "" {
+		location, flag = " on "+chain, " --chain "+chain
+	}
+	return fmt.Sprintf("HISTORY_UNCLAIMED%s: %d. Each needs its borrower's claim, or all need a series from height 0 with your policy, bond and window.\n"+
+		"The operator adds one with: bcr series add%s --first-height 0", location, walletCount, flag)
 }
