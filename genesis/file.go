@@ -38,18 +38,15 @@ func Load(path string) (*Genesis, error) {
 
 // Parse decodes and validates the content of a genesis file.
 func Parse(content []byte) (*Genesis, error) {
-	var parsed document
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parsed); err != nil {
+	parsed, err := decodeDocument(content)
+	if err != nil {
 		return nil, err
 	}
 	if parsed.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("format_version is %d, but this release reads %d", parsed.FormatVersion, formatVersion)
 	}
 	var descriptor bcrv1.SourceDescriptor
-	err := protojson.Unmarshal(parsed.Descriptor, &descriptor)
-	if err == nil {
+	if err = protojson.Unmarshal(parsed.Descriptor, &descriptor); err == nil {
 		parsed.Source, parsed.Attestors, err = ledger.SourceFromProto(&descriptor)
 	}
 	if err != nil {
@@ -59,6 +56,23 @@ func Parse(content []byte) (*Genesis, error) {
 		return nil, err
 	}
 	return &parsed.Genesis, nil
+}
+
+func decodeDocument(content []byte) (*document, error) {
+	if balances, remainder := extractBalances(content); balances != nil {
+		// A second balances field would show as nil or as an entry.
+		if parsed, err := decodeJSON(remainder); err == nil && parsed.Balances != nil && len(parsed.Balances) == 0 {
+			parsed.Balances = balances
+			return parsed, nil
+		}
+	}
+	return decodeJSON(content)
+}
+
+func decodeJSON(content []byte) (*document, error) {
+	parsed, decoder := new(document), json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	return parsed, decoder.Decode(parsed)
 }
 
 // Encode validates g and returns the content of its file.

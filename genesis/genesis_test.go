@@ -1,12 +1,14 @@
 package genesis_test
 
 import (
+	"encoding/binary"
 	"math"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -80,4 +82,35 @@ func FuzzParse(f *testing.F) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+func TestBalancesDoNotDependOnTheLayout(t *testing.T) {
+	content, err := newGenesis().Encode()
+	require.NoError(t, err)
+	secondAccount := common.Address{2}.Hex()
+	for _, edit := range [][2]string{
+		{": 555", ": 0"}, {": 555", ": 0555"}, {": 555", ": 5e2"}, {": 555", ": 555,"}, {": 555", ":  55"}, {": 555", ": +55"}, {": 555", ": "},
+		{secondAccount, common.Address{1}.Hex()}, {secondAccount, secondAccount[:41] + "g"}, {secondAccount, secondAccount[:41] + "A"},
+		{`"limits"`, `"balances": null, "limits"`}, {`"limits"`, `"balances": {"` + secondAccount + `": 1}, "limits"`},
+	} {
+		edited := strings.Replace(string(content), edit[0], edit[1], 1)
+		expected, expectedErr := genesis.Parse([]byte(strings.ReplaceAll(edited, "\n", "")))
+		actual, err := genesis.Parse([]byte(edited))
+		require.Equal(t, expectedErr == nil, err == nil, edit)
+		require.Equal(t, expected, actual, edit)
+	}
+}
+
+func BenchmarkParseTwoMillionBalances(b *testing.B) {
+	document := newGenesis()
+	clear(document.Balances)
+	for i := range uint64(2_000_000) {
+		document.Balances[common.BytesToAddress(crypto.Keccak256(binary.BigEndian.AppendUint64(nil, i)))] = 1_000_000
+	}
+	content, err := document.Encode()
+	require.NoError(b, err)
+	for b.Loop() {
+		_, err := genesis.Parse(content)
+		require.NoError(b, err)
+	}
 }
