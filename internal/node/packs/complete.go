@@ -16,28 +16,42 @@ import (
 
 const completeRetryDelay = 50 * time.Millisecond
 
-// CopyMissing returns once this replica has met a packcore.Completion for its applied index.
+// CopyMissing returns once this replica, or a majority of the voters without it, has met a packcore.Completion for its applied index.
+// Either way the loss of this replica's disk no longer counts against any pack. In the second case the copy continues in the
+// background, and reads fall back to the peers.
 //
-// On a nearly full disk it succeeds without the packs, but only if a majority of the voters, without this replica, has them all.
-// Failing that, it copies them into the disk reserve, as far as Host.CheckReserveSpace allows.
+// On a nearly full disk and without that majority, it copies the packs into the disk reserve, as far as Host.CheckReserveSpace allows.
 func (s *Service) CopyMissing(ctx context.Context) error {
 	progress, err := s.config.State.GetProgress()
 	if err != nil {
 		return err
 	}
-	ownID, request := s.config.Transport.ID(), packcore.Completion{CommitIndex: progress.AppliedIndex}
-	if err := s.completeLocally(ctx, 0, request); !errors.Is(err, packcore.ErrNoSpace) {
-		return err
+	request, voters := packcore.Completion{CommitIndex: progress.AppliedIndex}, s.config.Host.GetVoters()
+	otherVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return voter == s.config.Transport.ID() })
+	raceCtx, endRace := context.WithCancel(ctx)
+	defer endRace()
+	majorityResult := make(chan error, 1)
+	go func() {
+		err := s.waitForCompletions(raceCtx, otherVoters, len(voters)/2+1, request)
+		if majorityResult <- err; err == nil {
+			endRace()
+		}
+	}()
+	localErr := s.completeLocally(raceCtx, 0, request)
+	isFull := errors.Is(localErr, packcore.ErrNoSpace)
+	if isFull {
+		defer time.AfterFunc(s.config.Timeout, endRace).Stop()
+	} else {
+		endRace()
 	}
-	majorityCtx, cancel := context.WithTimeout(ctx, s.config.Timeout)
-	defer cancel()
-	voters := s.config.Host.GetVoters()
-	otherVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return voter == ownID })
-	majorityErr := s.waitForCompletions(majorityCtx, otherVoters, len(voters)/2+1, request)
-	if request.UsesReserve = true; majorityErr == nil {
+	majorityErr := <-majorityResult
+	switch {
+	case majorityErr == nil:
 		return nil
+	case !isFull:
+		return localErr
 	}
-	if err := s.completeLocally(ctx, 0, request); err != nil {
+	if err := s.completeLocally(ctx, 0, packcore.Completion{CommitIndex: request.CommitIndex, UsesReserve: true}); err != nil {
 		return fmt.Errorf("%w; %w", err, majorityErr)
 	}
 	return nil

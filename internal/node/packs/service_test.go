@@ -61,7 +61,7 @@ type testReplica struct {
 	cluster *testCluster
 	writer  *Writer
 
-	isDiskFull, isNearlyFull, hasReserve, isHung atomic.Bool
+	isDiskFull, isNearlyFull, hasReserve, isHung, isCopyingLog atomic.Bool
 }
 
 func newCluster(t *testing.T, edits ...func(*Config)) *testCluster {
@@ -96,11 +96,17 @@ func (r *testReplica) injectError(operation errorfs.Op) error {
 	return nil
 }
 
-func (*testReplica) WaitForLog(context.Context) error { return nil }
-func (r *testReplica) GetVoters() []uint64            { return r.cluster.voters }
-func (*testReplica) CheckGateway(uint64) error        { return nil }
-func (*testReplica) IsRecovering() bool               { return false }
-func (*testReplica) CheckLog() error                  { return nil }
+func (r *testReplica) WaitForLog(ctx context.Context) error {
+	if r.isCopyingLog.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (r *testReplica) GetVoters() []uint64     { return r.cluster.voters }
+func (*testReplica) CheckGateway(uint64) error { return nil }
+func (*testReplica) IsRecovering() bool        { return false }
+func (*testReplica) CheckLog() error           { return nil }
 
 func (r *testReplica) CheckDiskSpace() error {
 	if r.isNearlyFull.Load() {
@@ -294,6 +300,21 @@ func TestWaitVerifiedNamesWhatBlocksIt(t *testing.T) {
 			}, waitTimeout, time.Millisecond)
 		})
 	}
+}
+
+func TestReplicaIsReadyBeforeItsCopyEndsOnlyBesideACompleteMajority(t *testing.T) {
+	c := newCluster(t)
+	c.sealPackOn(2)
+	c.replicas[1].isCopyingLog.Store(true)
+	c.replicas[3].isNearlyFull.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*completeRetryDelay)
+	defer cancel()
+	require.ErrorIs(t, c.replicas[1].CopyMissing(ctx), context.DeadlineExceeded)
+
+	c.replicas[3].isNearlyFull.Store(false)
+	require.NoError(t, c.replicas[1].CopyMissing(t.Context()))
+	require.False(t, c.replicas[1].hasEveryPack())
+	require.True(t, c.replicas[3].hasEveryPack())
 }
 
 func TestNearlyFullReplicaIsReadyWithoutPacksOnlyBesideACompleteMajority(t *testing.T) {

@@ -26,6 +26,7 @@ const (
 	sealAfterExpiry            plantedBug = "a seal outlasts its keep_until_index"
 	earlyCollection            plantedBug = "the collection does not wait for keep_until_index"
 	readinessWithoutPacks      plantedBug = "a rebuilt replica is ready without its packs"
+	readinessBesideAMinority   plantedBug = "a rebuilt replica is ready once a minority has its packs"
 	membershipWithoutPacks     plantedBug = "a membership change does not wait for the packs"
 	removalWithoutVerification plantedBug = "a removal does not read the packs"
 )

@@ -79,7 +79,7 @@ func (r *packReplica) getState() packcore.State {
 	return packcore.RegistryState{Store: r.store, RegistryID: getLedger().genesis.RegistryID}
 }
 
-// copyMissing is the last step of a replica's start.
+// copyMissing is the last step of a replica's start. It follows packs.Service.CopyMissing.
 func (r *packReplica) copyMissing(done func(error)) {
 	r.postEvent(func() {
 		if r.host.cluster.packs.bug == readinessWithoutPacks {
@@ -91,7 +91,31 @@ func (r *packReplica) copyMissing(done func(error)) {
 			done(err)
 			return
 		}
-		r.packCore.RequestCompletion(0, packcore.Completion{CommitIndex: progress.AppliedIndex}, done)
+		c, request, isDone := r.host.cluster, packcore.Completion{CommitIndex: progress.AppliedIndex}, false
+		finish := func(err error) {
+			if !isDone {
+				isDone = true
+				done(err)
+			}
+		}
+		voters := r.status.Membership.GetVoters()
+		remainingCount := len(voters)/2 + 1
+		if c.packs.bug == readinessBesideAMinority {
+			remainingCount--
+		}
+		for _, voter := range slices.DeleteFunc(voters, func(id uint64) bool { return id == r.host.id }) {
+			c.callPackReplica(r.host.id, voter, packTimeout, func(peer *packReplica, answer func(error)) {
+				peer.packCore.RequestCompletion(r.host.id, request, answer)
+			}, func(err error) {
+				if err != nil {
+					return
+				}
+				if remainingCount--; remainingCount == 0 {
+					r.postEvent(func() { finish(nil) })
+				}
+			})
+		}
+		r.packCore.RequestCompletion(0, request, finish)
 	})
 }
 

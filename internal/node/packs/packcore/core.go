@@ -9,7 +9,8 @@
 //   - A seal names the term and the configuration from before the writes, so apply refuses it if a holder may have lost its disk or
 //     left since. See Placement.
 //   - A holder keeps an unsealed pack until it has marked every pack that was sealed through the seal's keep_until_index.
-//   - A restarted replica is ready, and a membership change ends, only after RequestCompletion.
+//   - A restarted replica is ready only after RequestCompletion on itself or on a majority of the voters, and a membership change ends
+//     only after that on a majority.
 package packcore
 
 import (
