@@ -35,6 +35,8 @@ type state struct {
 
 	isBusy                bool // WorkerState has a job
 	jobStartedAt, retryAt time.Duration
+	// afterJob, unless it is nil, runs when the job has ended.
+	afterJob func()
 	// err is the failure of Apply or Sync, until Reopen succeeds.
 	err error
 	// generation changes whenever the state is replaced, which invalidates the results of other workers.
@@ -97,13 +99,26 @@ func (s *state) startJob(work func() error, done func(error)) {
 	s.core.environment.StartJob(WorkerState, work, func(err error) {
 		s.isBusy = false
 		done(err)
+		if callback := s.afterJob; callback != nil {
+			s.afterJob = nil
+			s.runWhenIdle(callback)
+		}
 	})
+}
+
+// runWhenIdle calls callback as soon as WorkerState has no job. At most one callback may wait.
+func (s *state) runWhenIdle(callback func()) {
+	if s.isBusy {
+		s.afterJob = callback
+		return
+	}
+	callback()
 }
 
 // applyCommitted takes the entries from the log rather than from Raft's MsgStorageApply, which would wait for this
 // replica's own fsync although a majority has them. If a crash leaves the state ahead, loadApplied aligns the log.
 func (s *state) applyCommitted() {
-	if s.core.node == nil || s.isBusy || s.core.disk.err != nil || s.applied.Index == s.core.log.CommitIndex {
+	if s.core.node == nil && !s.core.startup.canApplyBeforeRaft() || s.isBusy || s.core.disk.err != nil || s.applied.Index == s.core.log.CommitIndex {
 		return
 	}
 	entries := s.core.log.GetEntries(s.applied.Index, s.core.log.CommitIndex, s.core.config.Limits.BatchBytes)

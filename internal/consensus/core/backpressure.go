@@ -173,11 +173,17 @@ func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) 
 }
 
 // releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next
-// Raft message.
+// Raft message. One that still copies its log tells every voter, because the leader's slack depends on its rate.
 func (c *Core) releaseBackpressure(appliedBytes uint64) {
 	switch {
 	case c.leadership != nil:
 		c.leadership.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))
+	case c.startup.canApplyBeforeRaft():
+		for _, voter := range c.state.membership.GetVoters() {
+			if voter != c.config.ID {
+				c.sendWithBacklog(voter, lanes.Raft, &pb.Message{})
+			}
+		}
 	case c.election.leaderID != raft.None && c.state.reportedBacklogBytes >= c.config.Limits.ApplyBacklogBytes:
 		c.sendWithBacklog(c.election.leaderID, lanes.Raft, &pb.Message{})
 	}

@@ -128,12 +128,14 @@ func (c *compaction) observeFollowerLag(now time.Duration) (afterIndex uint64, h
 	return afterIndex, hasRecentLag
 }
 
-// requestLogRetention keeps the replicas from compacting the entries that the snapshot in transit still lacks, or
+// requestLogRetention keeps the replicas from compacting the entries that the snapshot or log in transit still lacks, or
 // those that a follower has just missed. A recovering replica may copy them from any voter.
 func (c *compaction) requestLogRetention(now time.Duration) {
 	afterIndex, isNeeded := c.observeFollowerLag(now)
 	if snapshot := c.core.installation.snapshot; snapshot != nil {
 		afterIndex, isNeeded = snapshot.GetReceivedIndex(), true
+	} else if procedure := c.core.startup.recovery; procedure != nil && procedure.IsExtendingLog() {
+		afterIndex, isNeeded = c.core.log.CommitIndex, true
 	}
 	if !isNeeded || now < c.nextRequestAt {
 		return

@@ -53,7 +53,7 @@ type Environment interface {
 	IsAcceptingRefutations() bool
 	// OpenSnapshot streams a snapshot of source whose applied index is at least minIndex.
 	OpenSnapshot(source, minIndex uint64) (Snapshot, error)
-	// CopyBodies returns once the replica has the body of every applied claim.
+	// CopyBodies returns once the replica, or a majority of the voters, has the body of every applied claim.
 	CopyBodies() error
 }
 

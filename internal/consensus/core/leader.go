@@ -52,6 +52,8 @@ type follower struct {
 	applyBacklogBytes uint64
 	// appliedIndex is the last one that it reported, and startAppliedIndex that at the start of the current slackInterval. 0 is unknown.
 	appliedIndex, startAppliedIndex uint64
+	// laggingSince is the start of the first of the consecutive slackIntervals in which it has lagged and applied entries, or 0.
+	laggingSince time.Duration
 	// retention is what the leader requests for it if it falls behind.
 	retention retention
 }
@@ -167,7 +169,7 @@ func (l *leadership) takeNormalCommands(sharesAppend bool) (entries []*raftpb.En
 		entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 	}
 	l.recordAppend(initialBytes - queue.bytes)
-	l.slack.recordAppend(l.lastAppendAt, len(entries))
+	l.slack.recordAppend(l.lastAppendAt, initialBytes-queue.bytes)
 	return entries
 }
 

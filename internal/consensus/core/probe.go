@@ -173,5 +173,5 @@ func (h recoveryHost) SendFetch(to uint64, fetch *pb.Fetch) {
 }
 
 func (h recoveryHost) InstallSnapshot(source uint64, done func(error)) {
-	h.core.installation.installSnapshot(source, done)
+	h.core.state.runWhenIdle(func() { h.core.installation.installSnapshot(source, done) })
 }

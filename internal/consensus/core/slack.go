@@ -1,15 +1,20 @@
 package core
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	slackInterval = 500 * time.Millisecond
 	// minHealthyRateShare is the least share of the peak rate at which a lagging replica counts as healthy.
 	minHealthyRateShare = 2.0 / 3
-	// The leader appends at these shares of that replica's rate: the lower, the further it is behind.
-	minCatchUpShare, maxCatchUpShare = 0.5, 0.8
-	// maxUrgentLagSeconds is the lag above which only maxCatchUpShare applies, since a lower one would last until requests time out.
-	maxUrgentLagSeconds = 4
+	// The leader appends at the rate that lets such a replica catch up within catchUpDuration, and later within minCatchUpDuration.
+	catchUpDuration, minCatchUpDuration = 6 * time.Second, time.Second
+	// That rate is within these shares of the replica's.
+	minCatchUpShare, maxCatchUpShare = 0.2, 0.8
+	// maxUrgentLagSeconds is the lag above which only maxCatchUpShare applies, since a lower rate would last until requests time out.
+	maxUrgentLagSeconds = 10
 	// maxThrottledIntervals is the number of consecutive intervals after which the leader measures an unthrottled one.
 	maxThrottledIntervals = 4
 	// peakRetention is how long a peak rate counts.
@@ -22,20 +27,21 @@ const (
 // A replica that lags throughout a slackInterval works at its capacity, which the leader thus learns. If that is at least
 // minHealthyRateShare of the recent peak, the leader appends normal commands more slowly until the replica has caught up. The
 // commands that queue meanwhile then raise the peak toward the majority's capacity, which disqualifies a replica that is really slow.
-// The limit is a rate, so a replica that stalls stops no write. See journal/rate-of-the-log.md.
+// The limit is a rate, so a replica that stalls stops no write. See journal/rate-of-the-log.md and journal/catch-up.md.
 type slack struct {
 	// The current interval began at startedAt, with the commit index startIndex.
 	startedAt  time.Duration
 	startIndex uint64
-	// Rates are in entries a second. maxRate is 0 unless the leader throttles.
+	// Rates are in bytes a second, because an entry's claims become more when the log slows.
+	// maxRate is 0 unless the leader throttles.
 	peakRate, maxRate      float64
 	peakAt, throttledUntil time.Duration
 	throttledCount         int
 }
 
-func (s *slack) recordAppend(now time.Duration, entryCount int) {
+func (s *slack) recordAppend(now time.Duration, batchBytes uint64) {
 	if s.maxRate > 0 {
-		s.throttledUntil = max(s.throttledUntil, now-TimerInterval) + time.Duration(float64(entryCount)/s.maxRate*float64(time.Second))
+		s.throttledUntil = max(s.throttledUntil, now-TimerInterval) + time.Duration(float64(batchBytes)/s.maxRate*float64(time.Second))
 	}
 }
 
@@ -45,21 +51,25 @@ func (l *leadership) adjustSlack(now time.Duration) {
 	if now-s.startedAt < slackInterval {
 		return
 	}
-	seconds, committedCount := (now - s.startedAt).Seconds(), float64(log.CommitIndex-s.startIndex)
-	if rate := committedCount / seconds; rate > s.peakRate || now-s.peakAt > peakRetention {
+	seconds := (now - s.startedAt).Seconds()
+	committedBytes := l.getLagBytes(s.startIndex)
+	if rate := committedBytes / seconds; rate > s.peakRate || now-s.peakAt > peakRetention {
 		s.peakRate, s.peakAt = rate, now
 	}
 	// A replica stays ready up to four times this lag, and becomes ready again at this one.
-	minLagCount := l.core.getMaxLagBytes() / 4 / l.core.getMeanEntryBytes()
+	minLagBytes := float64(l.core.getMaxLagBytes() / 4)
 	l.getFollower(l.core.config.ID).appliedIndex = l.core.state.applied.Index
-	isLoaded := s.peakRate > float64(minLagCount) // No healthy replica lags behind a slower log.
+	isLoaded := s.peakRate > minLagBytes // No healthy replica lags behind a slower log.
 	s.maxRate = 0
 	for _, id := range l.core.state.membership.GetVoters() {
 		voter := l.getFollower(id)
-		isBusy := voter.startAppliedIndex != 0 && voter.startAppliedIndex+minLagCount < s.startIndex && voter.appliedIndex+minLagCount < log.CommitIndex
-		rate := (float64(voter.appliedIndex) - float64(voter.startAppliedIndex)) / seconds
-		if isLoaded && isBusy && rate > minHealthyRateShare*s.peakRate {
-			s.limitRate(rate, float64(log.CommitIndex-voter.appliedIndex)/rate)
+		startLagBytes, lagBytes := l.getLagBytes(voter.startAppliedIndex), l.getLagBytes(voter.appliedIndex)
+		isBusy := voter.startAppliedIndex != 0 && startLagBytes-committedBytes > minLagBytes && lagBytes > minLagBytes
+		rate := (startLagBytes - lagBytes) / seconds
+		if !isBusy || rate <= 0 {
+			voter.laggingSince = 0
+		} else if voter.laggingSince = cmp.Or(voter.laggingSince, s.startedAt); isLoaded && rate > minHealthyRateShare*s.peakRate {
+			s.limitRate(rate, lagBytes/rate, max(voter.laggingSince+catchUpDuration-now, minCatchUpDuration))
 		}
 		voter.startAppliedIndex = voter.appliedIndex
 	}
@@ -69,11 +79,22 @@ func (l *leadership) adjustSlack(now time.Duration) {
 	}
 }
 
-// limitRate lowers maxRate for a replica that applies at replicaRate, and needs lagSeconds for the committed entries.
-func (s *slack) limitRate(replicaRate, lagSeconds float64) {
+// getLagBytes returns the size of the committed entries after index. It estimates the compacted ones.
+func (l *leadership) getLagBytes(index uint64) float64 {
+	log := l.core.log
+	compactedCount := max(log.GetBase().Index, index) - index
+	return float64(log.GetSizeBetween(min(index, log.CommitIndex), log.CommitIndex) + compactedCount*l.core.getMeanEntryBytes())
+}
+
+// limitRate lowers maxRate for a replica that applies at replicaRate, needs lagSeconds for the committed entries, and should have
+// caught up after remaining.
+func (s *slack) limitRate(replicaRate, lagSeconds float64, remaining time.Duration) {
 	share := maxCatchUpShare
 	if lagSeconds <= maxUrgentLagSeconds {
-		share = min(max(1-lagSeconds, minCatchUpShare), maxCatchUpShare)
+		share = min(max(1-lagSeconds/remaining.Seconds(), minCatchUpShare), maxCatchUpShare)
+	}
+	if share < maxCatchUpShare && lagSeconds > minCatchUpDuration.Seconds() {
+		s.throttledCount = 0 // The queued commands of an unthrottled interval would undo most of the gain.
 	}
 	if s.maxRate == 0 || share*replicaRate < s.maxRate {
 		s.maxRate = share * replicaRate

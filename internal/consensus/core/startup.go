@@ -29,8 +29,12 @@ type startup struct {
 	copyErr error
 	// needsRejoinEntry is true from a recovery without a fence until the replica has applied its Rejoin entry.
 	needsRejoinEntry bool
-	retryAt          time.Duration
-	logAt            time.Duration // of the next progress message
+	// isSyncingCopiedLog is true from the end of a recovery that has extended the log until Raft starts or another recovery does.
+	isSyncingCopiedLog bool
+	retryAt            time.Duration
+	logAt              time.Duration // of the next progress message
+	// These are the last times at which recovery, Raft and the repair of bodies began. They are only logged.
+	startedAt, raftStartedAt, caughtUpAt time.Duration
 	// fencedAt holds the time of each other replica's last fence.
 	fencedAt map[uint64]time.Duration
 	// voteExclusions holds the last term in which each replica must get no vote. Recovery restores it after a restart.
@@ -76,6 +80,7 @@ func (c *Core) confirmSubject(subject bcrv1.VouchSubject) error {
 
 func (s *startup) startRecovery() {
 	s.isRecovered, s.needsRecovery, s.logAt = false, false, s.core.environment.Now()+progressLogInterval
+	s.isSyncingCopiedLog, s.startedAt = false, s.core.environment.Now()
 	s.recovery = recovery.Start(s.core.config.ID, s.core.log, recoveryHost{Environment: s.core.environment, core: s.core})
 }
 
@@ -98,7 +103,7 @@ func (s *state) handleFailure(err error) {
 
 func (s *startup) advanceStartup() {
 	if procedure := s.recovery; procedure != nil && procedure.IsDone() {
-		s.recovery, s.needsRejoinEntry = nil, procedure.HasSkippedFence()
+		s.recovery, s.needsRejoinEntry, s.isSyncingCopiedLog = nil, procedure.HasSkippedFence(), procedure.IsExtendingLog()
 	}
 	if s.hasRunRaft && s.core.log.Complete && s.core.state.isUsable && !s.core.state.isBusy {
 		s.recovery = nil
@@ -112,10 +117,17 @@ func (s *startup) advanceStartup() {
 	case s.needsRecovery || !s.core.log.Complete || !s.core.state.isUsable:
 		s.startRecovery()
 	case s.core.disk.isDurable():
-		s.hasRunRaft = true
+		s.hasRunRaft, s.isSyncingCopiedLog, s.raftStartedAt = true, false, s.core.environment.Now()
 		s.core.startRaft()
 		s.catchUp()
 	}
+}
+
+// canApplyBeforeRaft reports whether the replica may apply the committed entries that recovery copies. Otherwise the
+// time of the copy would add to that of the backlog. See journal/catch-up.md.
+func (s *startup) canApplyBeforeRaft() bool {
+	isCopying := s.isSyncingCopiedLog || s.recovery != nil && s.recovery.IsExtendingLog()
+	return isCopying && s.core.state.isUsable && s.core.state.err == nil
 }
 
 func (s *state) reopenState() {
@@ -148,7 +160,8 @@ func (s *startup) catchUp() {
 			s.core.config.Logger.Warn("the replica has not caught up yet", "error", err)
 			s.retryAt = s.core.environment.Now() + retryInterval
 		} else if node == s.core.node {
-			s.core.config.Logger.Info("recovered", "applied_index", s.core.state.applied.Index, "term", s.core.log.Term)
+			s.core.config.Logger.Info("recovered", "applied_index", s.core.state.applied.Index, "term", s.core.log.Term,
+				"log_copy", s.raftStartedAt-s.startedAt, "catch_up", s.caughtUpAt-s.raftStartedAt, "packs", s.core.environment.Now()-s.caughtUpAt)
 			s.isRecovered, s.core.installation.err, s.core.installation.failures = true, nil, snapshotFailures{}
 		}
 	}
@@ -157,7 +170,7 @@ func (s *startup) catchUp() {
 			finish(err)
 			return
 		}
-		s.isCopyingBodies, s.needsRejoinEntry = true, false
+		s.isCopyingBodies, s.needsRejoinEntry, s.caughtUpAt = true, false, s.core.environment.Now()
 		s.core.environment.StartJob(WorkerBodies, s.core.environment.CopyBodies, finish)
 	}
 	s.isCatchingUp = true
@@ -177,7 +190,7 @@ func (s *startup) logProgress(now time.Duration) {
 			s.core.config.Logger.Error("the replica cannot join the cluster", "error", procedure.GetRefusal())
 			return
 		}
-		s.core.config.Logger.Info("still recovering", "reason", s.describeStartup())
+		s.core.config.Logger.Info("still recovering", "reason", s.describeStartup(), "applied_index", s.core.state.applied.Index, "commit_index", s.core.log.CommitIndex)
 	}
 }
 

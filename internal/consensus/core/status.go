@@ -38,7 +38,7 @@ type Status struct {
 	// Recovered reports that recovery, a first linearizable read and the repair of bodies are done. Before that the
 	// state may be arbitrarily old, and no client may read it.
 	Recovered bool
-	// CopyingLog reports that committed entries or a snapshot wait for the replica's link, or may do so.
+	// CopyingLog reports that committed entries or a snapshot wait for the replica's link, or may do so, or that Apply is far behind.
 	CopyingLog bool
 	// Refusal is the *apierror.Error that a request would get, or nil if the replica is ready.
 	Refusal error
@@ -67,7 +67,7 @@ func (c *Core) GetStatus() Status {
 		Membership:   c.state.membership,
 		LogBytes:     c.log.GetSizeAfter(0),
 		Recovered:    c.startup.isRecovered,
-		CopyingLog:   c.node == nil || c.election.isBehindLeader,
+		CopyingLog:   c.node == nil || c.election.isBehindLeader || c.state.getApplyBacklogBytes() > c.getMaxLagBytes()/2,
 		Refusal:      c.getRefusal(),
 
 		snapshotSpaceErr:    c.installation.getSpaceError(),

@@ -134,6 +134,7 @@ func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
 	p.log.Append(entries)
 	p.log.CommitIndex = max(p.log.CommitIndex, min(reply.GetCommitIndex(), last.Index))
 	p.log.RaiseTerm(last.Term, p.id)
+	p.isExtendingLog = !p.isRefilling && p.suffix == nil
 	switch {
 	case isComplete && p.isRefilling:
 		p.startAttempt()

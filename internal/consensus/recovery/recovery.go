@@ -4,7 +4,7 @@
 //
 //  1. Probe half of the voters, rounded up and not counting itself. That set intersects every majority that the
 //     replica was part of. Let F be the highest term among them plus one.
-//  2. Copy the committed entries that it lacks, so that little is left to do after the fence.
+//  2. Copy the committed entries that it lacks, so that little is left to do after the fence. The replica applies them meanwhile.
 //  3. Fence: as many voters durably raise their term to F. No leader can use the replica's old acknowledgements
 //     any longer. The most up-to-date last entry among those voters is the floor.
 //  4. If its log is below the floor, copy the log of the voter that holds it.
@@ -155,6 +155,8 @@ type attempt struct {
 	unanimityDeadline time.Duration
 	floor             raftlog.EntryID
 	copy              copyState
+	// isExtendingLog reports that the source has accepted a fetch, and that no snapshot or refill is needed.
+	isExtendingLog bool
 	// isRefilling reports that the copy is for refillLog, and so does not rest on enough witnesses.
 	isRefilling bool
 	// refillsUncommitted reports that the source of that copy has no further committed entry.
@@ -185,6 +187,9 @@ func (p *Procedure) IsDone() bool { return p.phase == phaseDone }
 func (p *Procedure) IsWaitingForReplies() bool {
 	return p.phase == phaseProbing || p.phase == phaseAwaitingFence || p.phase == phaseFencing || p.isFetchStalled && p.copy.request != nil
 }
+
+// IsExtendingLog reports whether the log is being extended from a source that has its committed entries. The replica may then apply them.
+func (p *Procedure) IsExtendingLog() bool { return p.isExtendingLog && p.phase != phaseRefused }
 
 // HasSkippedFence reports whether the procedure, which is done, has joined the term of a running leader.
 func (p *Procedure) HasSkippedFence() bool { return p.leaderTerm != 0 }

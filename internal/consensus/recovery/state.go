@@ -144,7 +144,7 @@ func (p *Procedure) findSnapshotSource() uint64 {
 }
 
 func (p *Procedure) installSnapshot(source uint64, handleSuccess func()) {
-	p.description = fmt.Sprintf("copying a snapshot from replica %d", source)
+	p.description, p.isExtendingLog = fmt.Sprintf("copying a snapshot from replica %d", source), false
 	p.host.InstallSnapshot(source, func(err error) {
 		switch {
 		case err != nil:

@@ -60,7 +60,7 @@ type (
 
 // Bodies repairs the claim bodies, which are replicated outside the log, in packs.
 type Bodies interface {
-	// CopyMissing returns once this replica has the body of every claim applied before the call.
+	// CopyMissing returns once this replica, or a majority of the voters, has the body of every claim applied before the call.
 	CopyMissing(ctx context.Context) error
 	// WaitComplete returns once requiredCount of replicaIDs have every body sealed up to commitIndex.
 	WaitComplete(ctx context.Context, replicaIDs []uint64, requiredCount int, commitIndex statemachine.CommitIndex) error

@@ -196,3 +196,26 @@ func TestSlowFollowerOfAnIdleClusterDelaysNoWrite(t *testing.T) {
 	longest, _ := c.measureWriteGap(leader, 3*time.Second)
 	require.Zero(t, longest)
 }
+
+// The former leader applies twice as fast as the log grows, and copies it six times as fast. Its start takes 2 s.
+func TestLeaderKilledForTenSecondsServesWithinTenSeconds(t *testing.T) {
+	const offeredRate, downtime = 30_000, 12 * time.Second
+	c := startScaledCluster(t, getLANLatency, 2*offeredRate)
+	c.startLoadMeter(offeredRate)
+	c.runFor(3 * time.Second)
+	leader, _ := c.getRoles()
+	leader.killProcess()
+	var busyUntil time.Duration
+	c.intercept = func(sent envelope) bool {
+		entryCount := len(sent.message.GetFetchReply().GetEntries())
+		if entryCount > 0 {
+			busyUntil = max(busyUntil, c.now) + getEntryDelay(6*offeredRate)*time.Duration(entryCount)
+			c.scheduleEvent(busyUntil-c.now, func() { c.scheduleArrival(sent) })
+		}
+		return entryCount > 0
+	}
+	c.runFor(downtime)
+	leader.startProcess()
+	require.True(t, c.runUntil(10*time.Second, leader.isReady))
+	require.Zero(t, leader.receivedSnapshotCount)
+}
