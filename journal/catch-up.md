@@ -1,0 +1,47 @@
+# The return of a killed leader
+
+## Problem
+
+The whole book counts as capacity only if a leader that is killed for 10 s serves again within 10 s of answering. It took 21 to 96 s in
+[four runs](whole-book-on-separate-machines.md). At 30,000 to 50,000 claims a second it misses up to 500,000 claims, which are 450 MB of log and 2.5 GB of packs.
+Reading the code showed four steps in sequence: the start, the copy of the log, its apply, and the copy of every pack.
+
+## The log
+
+The simulation offers 30,000 claims a second, keeps the leader down for 12 s, and gives its copy a link of six times the log's rate. Each cell is the time until it is ready,
+and the claims a second meanwhile, for seed 1.
+
+| Change | Apply can do 1.5 times the load | 2 times | 3 times |
+|---|---|---|---|
+| None | 39.6 s; 29,100 | 21.8 s; 30,000 | 12.4 s; 30,000 |
+| Apply during the copy | 30.0 s; 28,800 | 15.8 s; 30,000 | 8.1 s; 30,000 |
+| Slack with a deadline of 6 s | 19.5 s; 16,700 | 14.1 s; 17,700 | 11.2 s; 24,900 |
+| Both (chosen) | 12.3 s; 11,500 | 9.5 s; 14,900 | 7.1 s; 24,100 |
+| Rejected: both, with a floor of a third of the peak, and every fifth interval unthrottled | 19.9 s; 22,500 | 14.8 s; 28,800 | 8.0 s; 29,900 |
+
+The deadline costs throughput: in the middle column 143,000 claims, or 5 s of the load. It costs little once apply is three times as fast as the load. I chose it because a cluster
+that stays at four replicas for 20 s at its peak has less slack than one that slows down for 9 s.
+
+The rejected row was my first version. The interval in which the leader measures its capacity drained the whole queue, which undid the throttle.
+Slack also counted entries, but an entry is now a batch of claims that grows when the log slows. It counts bytes now.
+
+A replica that copies its log reports its applied index to every voter, because it does not know the leader, and asks them to retain the log.
+The retained 1 GiB is 23 s at 50,000 claims a second, so no limit changed.
+
+## Packs
+
+Readiness waited for every pack so that three replacements in turn lose none. That needs less: each pack must be on a majority, or on this replica again.
+A starting replica now asks the other voters for a completion while it runs its own, and the first success ends the wait. The code for a full disk already did so.
+
+The simulation's oracle did not change: it stops counting a rebuilt replica as a holder when that is ready. It catches a planted bug in which a minority suffices.
+
+Copies of packs also wait while the apply backlog exceeds half of the lag at which a replica leaves service.
+
+## The start
+
+| Step, with 2M accounts | Before | After |
+|---|---|---|
+| Parsing `genesis.json` | 3.0 s | 0.9 s |
+
+`encoding/json` scans the file twice, and decodes each key by reflection. The balances now have a parser for the layout that `bcr` writes, and any other layout takes the old path.
+I expected a gain of ten times, but two thirds of the remainder are the cache misses of the map.
