@@ -242,7 +242,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 	// The load selects the replica of a batch, and not of each call, because every further request costs both sides.
 	procedure := request.Spec().Procedure
-	target := r.replicas.startFailoverAt(ctx, r.balancesLoad && responseFactories[procedure] != nil, r.replicas.findOpenBatch(procedure))
+	target := r.replicas.startFailoverAt(ctx, r.balancesLoad && isAlwaysMultiplexed(procedure), r.replicas.findOpenBatch(procedure))
 	target.waitsForTimeout = r.waitsForTimeout(request)
 	startTime := time.Now()
 	attemptTimeout, retryDeadline := r.attemptTimeout, startTime.Add(r.retryTimeout)

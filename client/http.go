@@ -52,7 +52,7 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 // maxSourceResponseBytes has the methods of a source whose responses can be large.
 var maxSourceResponseBytes = map[string]int64{
 	"GetBlocks": maxResponseBytes, "GetHeaders": 16 << 20, "PrepareClaim": 16 << 20, "ProveEvents": 16 << 20, "FindOmissions": 16 << 20,
-	"BatchPrepareClaims": 16 << 20,
+	"BatchPrepareClaims": 16 << 20, "BatchProveEvents": 16 << 20,
 }
 
 // newSourceClient returns a client that bounds the memory of each response, before and after its decoding.

@@ -11,9 +11,12 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
+// maxSourceBatchBytes leaves space for the largest call in a request to a source.
+const maxSourceBatchBytes = 512 << 10
+
 type preparationBatch = batch[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
 
-// batchingSource sends concurrent calls of PrepareClaim through BatchPrepareClaims.
+// batchingSource sends concurrent calls of PrepareClaim through BatchPrepareClaims, and those of a RefutationGroup through BatchProveEvents.
 type batchingSource struct {
 	bcrv1connect.SourceServiceClient
 	preparations batcher[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
@@ -21,7 +24,7 @@ type batchingSource struct {
 
 func newBatchingSource(service bcrv1connect.SourceServiceClient) *batchingSource {
 	source := &batchingSource{SourceServiceClient: service}
-	source.preparations.maxCallCount, source.preparations.fullBytes = multiplex.MaxPreparedClaims, multiplex.MaxPreparedClaims*multiplex.MaxCallBytes
+	source.preparations.maxCallCount, source.preparations.fullBytes = multiplex.MaxPreparedClaims, maxSourceBatchBytes
 	source.preparations.send = source.sendBatch
 	return source
 }
@@ -30,18 +33,23 @@ func newBatchingSource(service bcrv1connect.SourceServiceClient) *batchingSource
 func (s *batchingSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
 	defer s.preparations.finishCall()
 	targetSize := s.preparations.startCall(ctx)
-	if targetSize < 2 || credential.GetSourceIssuer(ctx) != nil {
-		return s.SourceServiceClient.PrepareClaim(ctx, request)
-	}
-	if byteCount := proto.Size(request); byteCount <= multiplex.MaxCallBytes {
-		// The batch can outlive the call, after which the caller may modify its request.
-		if joined, results := s.preparations.joinBatch(ctx, proto.CloneOf(request), byteCount, targetSize); joined != nil {
-			if response, _, err := joined.waitForResult(ctx, results); err == nil {
-				return response, nil
-			}
+	if targetSize > 1 && credential.GetSourceIssuer(ctx) == nil {
+		if response := callInSourceBatch(ctx, &s.preparations, request, targetSize); response != nil {
+			return response, nil
 		}
 	}
 	return s.SourceServiceClient.PrepareClaim(ctx, request)
+}
+
+// callInSourceBatch returns nil if the caller must send request alone.
+func callInSourceBatch[Request proto.Message, Response any](ctx context.Context, calls *batcher[Request, Response], request Request, targetSize int) (response *Response) {
+	if byteCount := proto.Size(request); byteCount <= multiplex.MaxCallBytes {
+		// The batch can outlive the call, after which the caller may modify its request.
+		if joined, results := calls.joinBatch(ctx, proto.CloneOf(request), byteCount, targetSize); joined != nil {
+			response, _, _ = joined.waitForResult(ctx, results)
+		}
+	}
+	return response
 }
 
 func (s *batchingSource) sendBatch(sent *preparationBatch) error {

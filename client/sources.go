@@ -267,6 +267,11 @@ func (s *SourceSet) ProveEvents(ctx context.Context, request *bcrv1.ProveEventsR
 	return callMethod(ctx, s, 1, Source.ProveEvents, request)
 }
 
+// BatchProveEvents implements SourceService.
+func (s *SourceSet) BatchProveEvents(ctx context.Context, request *bcrv1.BatchProveEventsRequest) (*bcrv1.BatchProveEventsResponse, error) {
+	return callMethod(ctx, s, uint64(len(request.GetRequests())), Source.BatchProveEvents, request)
+}
+
 // FindOmissions implements SourceService.
 func (s *SourceSet) FindOmissions(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.FindOmissionsResponse, error) {
 	return callMethod(ctx, s, searchBlockCount, Source.FindOmissions, request)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -46,7 +47,7 @@ func TestInvalidMultiplexedCallFailsAlone(t *testing.T) {
 	require.NoError(t, proto.Unmarshal(results[1].GetResponse(), &seal))
 	require.Equal(t, claimID, seal.GetClaimId())
 
-	_, reason = cluster.callMultiplex("Refute", valid)
+	_, reason = cluster.callMultiplex("SubmitTransfer", valid)
 	require.Equal(t, apierror.InvalidArgument, reason)
 	_, reason = cluster.callMultiplex("GetRegistry", make([][]byte, multiplex.MaxCallCount+1)...)
 	require.Equal(t, apierror.LimitExceeded, reason)
@@ -102,4 +103,33 @@ func TestConcurrentClaimsOfOneClientGetTheirOwnResults(t *testing.T) {
 		assert.Equal(t, claimID, seal.GetClaimId())
 	})
 	require.EqualValues(t, claimCount/3*2*testBond, cluster.getSupply().GetEscrowed())
+}
+
+func TestRefutationsOfAGroupGetTheirOwnResults(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	const claimCount = 8
+	var refutations [claimCount]*bcrv1.RefuteRequest
+	for i := range refutations {
+		refutations[i] = cluster.sealFalseClaim(longWindowMs)
+	}
+	refutations[0].Proof.EventCount++
+	var group client.RefutationGroup
+	group.SetSize(claimCount)
+	ctx, refuter := group.BindContext(t.Context()), cluster.newClientFrom(0)
+	runConcurrently(claimCount, func(i int) {
+		expectedStatus := bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
+		if _, err := refuter.Refute(ctx, refutations[i]); i == 0 {
+			expectedStatus = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+			assert.Equal(t, apierror.InvalidProof, apierror.ReasonOf(err), err)
+		} else {
+			assert.NoError(t, err)
+		}
+		response, err := refuter.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: refutations[i].GetClaimId(), OutlineOnly: true})
+		assert.NoError(t, err)
+		assert.Equal(t, refutations[i].GetClaimId(), response.GetClaim().GetClaimId())
+		assert.Equal(t, expectedStatus, response.GetClaim().GetStatus())
+		assert.NotNil(t, response.GetClaim().GetCheckpoint())
+		assert.Nil(t, response.GetClaim().GetClaim())
+	})
 }

@@ -70,8 +70,21 @@ func TestSweepFeedListsSealsAndRefutations(t *testing.T) {
 	for bounds, expected := range map[[2]uint64][]uint64{
 		{uint64(refutedIndex - 1), uint64(refutedIndex)}: {2}, {uint64(refutedIndex), uint64(state.View().CommitIndex())}: nil, {0, uint64(refutedIndex - 1)}: nil,
 	} {
-		sequences, err := state.View().ListRefutedSequences(registry.CommitIndex(bounds[0]), registry.CommitIndex(bounds[1]))
+		sequences, _, err := state.View().ListOmissions(registry.CommitIndex(bounds[0]), registry.CommitIndex(bounds[1]))
 		require.NoError(t, err)
 		require.Equal(t, expected, sequences)
 	}
+}
+
+func TestSweepFeedListsThePositionsOfRefutationsAndEvidence(t *testing.T) {
+	state := newRegistry(t)
+	seal := state.Seal(state.NewClaim(0, 20), firstEvent, secondEvent)
+	require.Nil(t, state.Refute(seal, firstEvent).Err)
+	require.Nil(t, state.SubmitEvidence(seal, secondEvent).Err)
+	_, omissions, err := state.View().ListOmissions(0, state.View().CommitIndex())
+	require.NoError(t, err)
+	require.Equal(t, []claim.StoredOmission{{Sequence: 1, Position: firstEvent}, {Sequence: 1, Position: secondEvent}}, omissions)
+	decoded, err := claim.DecodeStoredOmissions(claim.AppendStoredOmissions(nil, omissions))
+	require.NoError(t, err)
+	require.Equal(t, omissions, decoded)
 }

@@ -43,7 +43,11 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 	if err := t.recordOmission(target, &proof.Event); err != nil {
 		return Result{}, err
 	}
-	t.appendFeed(&registrypb.FeedRecord{SettledSequences: []uint64{uint64(target.sequence)}, Refuted: true})
+	record := &registrypb.FeedRecord{SettledSequences: []uint64{uint64(target.sequence)}, Refuted: true}
+	if t.rulesVersion >= 5 {
+		record.RefutingPosition = settlement.GetOmission().GetEvent().GetPosition()
+	}
+	t.appendFeed(record)
 	target.settlement = settlement
 	return Result{Settlement: describeSettlement(target)}, nil
 }

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/registry/seriesruns"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // buildSweepRecord returns a record that never changes, so its deadline is a lower bound: the clock at the seal plus
@@ -61,19 +65,55 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 	return dst[:min(len(dst), start+maxCount)], nil
 }
 
-// ListRefutedSequences returns the claims that were refuted after afterCommitIndex and through
-// throughCommitIndex, in log order. Its cost is proportional to the decisions in that range.
-func (v *View) ListRefutedSequences(afterCommitIndex, throughCommitIndex CommitIndex) ([]uint64, error) {
-	var sequences []uint64
+// ListOmissions returns the claims that were refuted after afterCommitIndex and through throughCommitIndex, and the events that
+// those refutations and any evidence stored, in log order, except revoked ones. Its cost is proportional to the decisions in that range.
+func (v *View) ListOmissions(afterCommitIndex, throughCommitIndex CommitIndex) (refutedSequences []uint64, omissions []claim.StoredOmission, err error) {
+	loader := v.newClaimLoader()
+	defer loader.closeCursors()
 	var record registrypb.FeedRecord
-	err := v.tables.ScanRange(keyspace.FeedTable.MakeKey(uint64(afterCommitIndex+1)), keyspace.FeedTable.MakeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (bool, error) {
-		err := v.tables.DecodeValue(key, value, &record)
-		if record.GetRefuted() {
-			sequences = append(sequences, record.GetSettledSequences()...)
+	err = v.tables.ScanRange(keyspace.FeedTable.MakeKey(uint64(afterCommitIndex+1)), keyspace.FeedTable.MakeKey(uint64(throughCommitIndex+1)), func(key, value []byte) (_ bool, err error) {
+		if err = v.tables.DecodeValue(key, value, &record); err != nil || !record.GetRefuted() && record.GetEvidence() == nil {
+			return true, err
+		}
+		var sequence Sequence
+		position := record.GetRefutingPosition()
+		if record.GetRefuted() { // Such a record settles one claim.
+			refutedSequences = append(refutedSequences, record.GetSettledSequences()...)
+			sequence = Sequence(refutedSequences[len(refutedSequences)-1])
+		} else {
+			position = record.GetEvidence().GetEvent().GetPosition()
+			sequence, err = v.FindClaim(common.HexToHash(record.GetEvidence().GetClaimId()))
+		}
+		if err != nil || position == nil {
+			return true, err
+		}
+		target, err := loader.loadRecord(sequence)
+		if !v.settings.isRevoked(target.GetAttestorEpoch(), position.GetHeight()) {
+			omissions = append(omissions, claim.StoredOmission{Sequence: uint64(sequence), Position: ledger.PositionFromProto(position)})
 		}
 		return true, err
 	})
-	return sequences, err
+	return refutedSequences, omissions, err
+}
+
+// GetClaimOutline is GetClaim with only the id, the sequence, the status, the checkpoint, and any settlement without its proof.
+func (v *View) GetClaimOutline(sequence Sequence) (*bcrv1.SealedClaim, error) {
+	loader := v.newClaimLoader()
+	defer loader.closeCursors()
+	stored, err := loader.loadClaim(sequence)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := loader.loadCheckpoint(stored.record.GetAttestorEpoch(), stored.record.GetCheckpointHeight())
+	if err != nil {
+		return nil, err
+	}
+	outline := &bcrv1.SealedClaim{ClaimId: getID(stored.record).Hex(), Sequence: uint64(sequence), Status: stored.getStatus(), Checkpoint: checkpoint.ToProto()}
+	if stored.settlement != nil {
+		outline.Settlement = describeSettlement(stored)
+		outline.Settlement.Omission = nil
+	}
+	return outline, nil
 }
 
 // GetHighestWatermark returns the watermark of the leading designated watcher, or 0.

@@ -1,9 +1,6 @@
 package watcher
 
-import (
-	"maps"
-	"math"
-)
+import "math"
 
 // Weights approximate the bytes of a claim, and of a decoded filter with its terms.
 const (
@@ -42,8 +39,7 @@ type backlog struct {
 	openWeight, settledWeight int
 	// refutations has the refutation tasks by sequence.
 	refutations map[uint64]*task
-	// refuted has the sequences that the feed announced as refuted, for as long as they may await their first count.
-	refuted map[uint64]bool
+	announced   announcements
 	// deferred contains the claims that were skipped or did not fit, and that must be read from the feed again.
 	deferred sequenceRange
 	// No settled claim before startSequence needs work.
@@ -55,7 +51,7 @@ type backlog struct {
 
 func newBacklog(start cursor) *backlog {
 	return &backlog{
-		tasks: map[*task]struct{}{}, refutations: map[uint64]*task{}, refuted: map[uint64]bool{},
+		tasks: map[*task]struct{}{}, refutations: map[uint64]*task{}, announced: newAnnouncements(),
 		registryEpoch: start.RegistryEpoch, received: start.OpenSequence, deferred: sequenceRange{start.Sequence, start.OpenSequence},
 		startSequence: start.Sequence,
 	}
@@ -125,14 +121,15 @@ func (b *backlog) getSummary() backlogSummary {
 	return summary
 }
 
-// pruneRefuted forgets the refutations of counted claims. A feed that is catching up announces refutations before
-// their claims, so those of later sequences stay.
-func (b *backlog) pruneRefuted() {
-	firstUncounted := b.received
-	for _, entry := range b.openTasks {
-		if entry.task.kind <= backupCount {
-			firstUncounted = min(firstUncounted, entry.task.firstSequence)
+// pruneAnnouncements forgets the announcements that no task needs.
+func (b *backlog) pruneAnnouncements() {
+	firstUndecided, disputedSequences := b.received, map[uint64]bool{}
+	for unresolved := range b.tasks {
+		if unresolved.kind <= backupCount || unresolved.kind == backupWait {
+			firstUndecided = min(firstUndecided, unresolved.firstSequence)
+		} else {
+			disputedSequences[unresolved.firstSequence] = true
 		}
 	}
-	maps.DeleteFunc(b.refuted, func(sequence uint64, _ bool) bool { return sequence < firstUncounted })
+	b.announced.pruneBefore(firstUndecided, disputedSequences)
 }

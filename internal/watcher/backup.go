@@ -20,6 +20,10 @@ const (
 	evidenceDelayFactor = 10
 	// maxBackupRefutations is the largest concurrency of a watcher's backup refutations.
 	maxBackupRefutations = 32
+	// maxBackupPause, the longest delay and a refutation together take under 2 s.
+	maxBackupPause = 600 * time.Millisecond
+	// A watcher has one rank for rankedSequenceCount consecutive claims, so that their refutations share its requests.
+	rankedSequenceCount = 32
 	// maxQueueOffset exceeds the time that a saturated watcher takes to refute a claim and see that in the feed.
 	maxQueueOffset = 500 * time.Millisecond
 )
@@ -29,15 +33,20 @@ const (
 // Rendezvous hashing gives each watcher a uniform rank per claim, and the rank a delay of 150 to 750 ms. Backups
 // run one at a time, because when refutations are slow all watchers reach their delay, and would slow them
 // further. A backup wins only if the assigned watchers fail, so each win doubles the concurrency and halves the
-// delays, and each loss takes one step back.
+// delays, and each loss takes one step back. At a concurrency of 1, that step doubles a pause before the next attempt.
 type backupPacer struct {
 	payee       common.Address
 	concurrency int
+	// pause is the time without an attempt after the latest loss, which ends at resumeTime.
+	pause      time.Duration
+	resumeTime time.Time
 }
+
+func (p *backupPacer) isPaused() bool { return time.Now().Before(p.resumeTime) }
 
 // getRank returns the watcher's rank for a claim, in [0, 1).
 func (p *backupPacer) getRank(sequence uint64) float64 {
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(p.payee.Bytes(), sequence))
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(p.payee.Bytes(), sequence/rankedSequenceCount))
 	return float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
 }
 
@@ -55,10 +64,15 @@ func (p *backupPacer) getDesignatedDelay(sequence uint64) time.Duration {
 
 // recordResult counts an attempt that refuted its claim or found it settled.
 func (p *backupPacer) recordResult(disputed sealedClaim, isWon bool) {
-	if !isWon {
-		p.concurrency = max(p.concurrency-1, 1)
-	} else if !disputed.isAssigned {
-		p.concurrency = min(2*p.concurrency, maxBackupRefutations)
+	switch {
+	case isWon && !disputed.isAssigned:
+		p.concurrency, p.pause, p.resumeTime = min(2*p.concurrency, maxBackupRefutations), 0, time.Time{}
+	case isWon:
+	case p.concurrency > 1:
+		p.concurrency--
+	case !disputed.isAssigned:
+		p.pause = min(max(2*p.pause, backupDelayStep), maxBackupPause)
+		p.resumeTime = time.Now().Add(p.pause)
 	}
 }
 

@@ -205,14 +205,14 @@ func (w *Watcher) findCommonHeight(ctx context.Context, pair *chainComparison) (
 }
 
 // isOfClaimChain reports whether the blocks that lead to indexed are proven to be those of sealed. An index of the true chain rightly
-// lacks the members of a claim on a false one. An index that names no checkpoint counts as being of that chain.
-func (w *Watcher) isOfClaimChain(ctx context.Context, indexed *ledger.Checkpoint, sealed *bcrv1.SealedClaim) bool {
+// lacks the members of a claim on a false one.
+func (w *Watcher) isOfClaimChain(ctx context.Context, indexed *ledger.Checkpoint, sealed *bcrv1.SealedClaim, throughHeight uint64) bool {
 	committed, err := ledger.CheckpointFromProto(sealed.GetCheckpoint())
 	if indexed == nil || err != nil {
-		return indexed == nil
+		return false
 	}
 	commonHeight, err := w.findCommonHeight(ctx, &chainComparison{comparisonKey: comparisonKey{indexed: *indexed}, committed: &committed})
-	return err == nil && commonHeight >= sealed.GetClaim().GetScope().GetThroughHeight()
+	return err == nil && commonHeight >= throughHeight
 }
 
 // recordComparison keeps an ended comparison for checkCheckpoint, unless an outage was the cause of its failure.
@@ -265,10 +265,7 @@ func (p *provenBlocks) coversClaim(indexed *ledger.Checkpoint, sealed *sealedCla
 // addComparison notes that source has counted exactly the members of sealed, in blocks that lead to indexed.
 func (c *checker) addComparison(ctx context.Context, result *checkResult, source *namedIndex, indexed *ledger.Checkpoint, sealed *sealedClaim) {
 	if indexed == nil {
-		// The server of an earlier release names no checkpoint. That must not stop a watcher that only refutes.
-		if result.isComplete = result.isComplete || !c.isSigning; c.isSigning {
-			result.err = fmt.Errorf("index %s: %w", source.name, remote.ErrNoCheckpoint)
-		}
+		result.err = fmt.Errorf("index %s: %w", source.name, remote.ErrNoCheckpoint)
 		return
 	}
 	if c.proven.coversClaim(indexed, sealed) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -21,9 +22,9 @@ const (
 	minOutageDelay, maxOutageDelay = 500 * time.Millisecond, 10 * time.Second
 )
 
-// workerLimits has the most running tasks of each kind. backupPacer sets that of backupRefutation.
+// workerLimits has the most running tasks of each kind. backupPacer sets that of backupRefutation, and a backupWait never runs.
 var workerLimits = [taskKindCount]int{
-	assignedCount: 1, backupCount: 1, repeatedCount: 4, assignedRefutation: 128, repeatedRefutation: 8, settledWork: 1,
+	assignedCount: 1, backupCount: 1, repeatedCount: 4, assignedRefutation: 256, repeatedRefutation: 8, settledWork: 1,
 }
 
 type completion struct {
@@ -35,8 +36,9 @@ type completion struct {
 // task runs on a goroutine of its own, which sends back the outcome.
 type coordinator struct {
 	*backlog
-	sweeper *sweeper
-	pacer   backupPacer
+	sweeper         *sweeper
+	pacer           backupPacer
+	refutationGroup client.RefutationGroup
 	// creationTime is the origin of computeTimeKey.
 	creationTime time.Time
 	// A task that is not running is in delayed until its startTime, and then in the queue of its kind.
@@ -85,7 +87,7 @@ func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage)
 			c.completeTask(completed.task, completed.outcome)
 		case <-delayTimer.C:
 		case <-summaryTicks:
-			c.pruneRefuted()
+			c.pruneAnnouncements()
 			c.sweeper.summary.Store(new(c.getSummary()))
 		case <-ctx.Done():
 			return ctx.Err()
@@ -116,12 +118,11 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 	c.registryEpoch, c.received = message.GetRegistryEpoch(), message.GetNextSequence()
 	c.commitIndex, c.clockMs = max(c.commitIndex, message.GetCommitIndex()), max(c.clockMs, message.GetClockMs())
 	c.endOutage() // Only a replica with a quorum sends messages.
+	c.announced.recordMessage(&message)
 	for _, sequence := range message.GetRefutedSequences() {
 		if refutation := c.refutations[sequence]; refutation != nil {
 			c.removeTask(refutation)
 			c.scheduleEvidence(refutation.claims[0], statusRefuted)
-		} else {
-			c.refuted[sequence] = true
 		}
 	}
 	for _, count := range message.tasks {
@@ -163,15 +164,9 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	for _, successor := range result.successors {
 		c.scheduleTask(successor)
 	}
-	for _, disputed := range result.disputed {
-		switch {
-		case completed.kind == settledWork && disputed.status != statusOpen:
-			c.scheduleTask(c.newEvidenceTask(disputed))
-		case c.refuted[disputed.Sequence]:
-			c.scheduleEvidence(disputed, statusRefuted)
-		default:
-			c.scheduleRefutation(disputed)
-		}
+	c.scheduleDisputes(result.disputed, completed.kind == settledWork)
+	for _, disputed := range result.lackingEvidence {
+		c.scheduleTask(c.newSubmissionTask(disputed))
 	}
 	for _, unchecked := range result.settled {
 		c.scheduleOrDefer(c.sweeper.newCountTask(settledWork, []sealedClaim{unchecked}))
@@ -198,31 +193,87 @@ func (c *coordinator) endOutage() {
 	c.outageBackoff.Reset()
 }
 
-func (c *coordinator) scheduleRefutation(disputed sealedClaim) {
-	refutation := c.sweeper.newTask(assignedRefutation, (*sweeper).refuteClaim, []sealedClaim{disputed})
-	switch {
-	case disputed.isAssigned:
-	case c.sweeper.isSeries && c.sweeper.Key != nil: // Default verdicts wait for its series watermark.
-	case c.sweeper.designation.Load() != nil:
-		refutation.startTime = time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence))
-	default:
-		refutation.kind = backupRefutation
-		refutation.startTime = time.Now().Add(c.pacer.getDelay(disputed.Sequence) / time.Duration(c.pacer.concurrency))
+// scheduleDisputes schedules the refutation of each open claim of disputes, and the evidence of the others. It overwrites disputes.
+func (c *coordinator) scheduleDisputes(disputes []sealedClaim, isSettledWork bool) {
+	designated, backupClaims := c.sweeper.designation.Load(), disputes[:0]
+	for i := range disputes {
+		switch disputed := &disputes[i]; {
+		case isSettledWork && disputed.status != statusOpen:
+			if evidence := c.newEvidenceTask(*disputed); evidence != nil {
+				c.scheduleTask(evidence)
+			}
+		case c.announced.isRefuted(disputed.Sequence):
+			c.scheduleEvidence(*disputed, statusRefuted)
+		case disputed.isAssigned, c.sweeper.isSeries && c.sweeper.Key != nil: // Default verdicts wait for its series watermark.
+			c.scheduleRefutation(assignedRefutation, *disputed, time.Time{})
+		case designated != nil:
+			c.scheduleRefutation(assignedRefutation, *disputed, time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence)))
+		default:
+			backupClaims = append(backupClaims, *disputed)
+		}
 	}
+	for len(backupClaims) > 0 {
+		length, firstSequence := 1, backupClaims[0].Sequence
+		for length < len(backupClaims) && backupClaims[length].Sequence/rankedSequenceCount == firstSequence/rankedSequenceCount {
+			length++
+		}
+		waiting := c.sweeper.newTask(backupWait, nil, backupClaims[:length])
+		waiting.startTime = time.Now().Add(c.pacer.getDelay(firstSequence) / time.Duration(c.pacer.concurrency))
+		c.scheduleTask(waiting)
+		backupClaims = backupClaims[length:]
+	}
+}
+
+func (c *coordinator) scheduleRefutation(kind taskKind, disputed sealedClaim, startTime time.Time) {
+	refutation := c.sweeper.newTask(kind, (*sweeper).refuteClaim, []sealedClaim{disputed})
+	refutation.startTime = startTime
 	c.scheduleTask(refutation)
+}
+
+// endBackupWaits replaces the waits that are due with the refutations that are still needed, as far as workers will soon be free.
+func (c *coordinator) endBackupWaits() {
+	for len(c.queues[backupWait]) > 0 && len(c.queues[backupRefutation]) < c.pacer.concurrency {
+		ended := c.queues[backupWait].popTask()
+		c.removeTask(ended)
+		for i := range ended.claims {
+			if disputed := &ended.claims[i]; c.announced.isRefuted(disputed.Sequence) {
+				c.scheduleEvidence(*disputed, statusRefuted)
+			} else {
+				c.scheduleRefutation(backupRefutation, *disputed, time.Time{})
+			}
+		}
+	}
 }
 
 // scheduleEvidence schedules whatever work is left on a disputed claim that has been settled with status.
 func (c *coordinator) scheduleEvidence(disputed sealedClaim, status bcrv1.ClaimStatus) {
-	if disputed.status = status; disputed.needsEvidence() {
-		c.scheduleOrDefer(c.newEvidenceTask(disputed))
+	disputed.status = status
+	if evidence := c.newEvidenceTask(disputed); evidence != nil {
+		c.scheduleOrDefer(evidence)
 	}
 }
 
+// newEvidenceTask returns nil if disputed needs no evidence.
 func (c *coordinator) newEvidenceTask(disputed sealedClaim) *task {
+	if !disputed.needsEvidence() { // Most claims end here, so their omissions are never indexed.
+		return nil
+	}
+	switch c.announced.attachOmissions(&disputed); {
+	case !disputed.needsEvidence():
+		return nil
+	case disputed.isCheckableLocally():
+		return c.sweeper.newTask(settledWork, (*sweeper).checkStoredOmissions, []sealedClaim{disputed})
+	default:
+		return c.newSubmissionTask(disputed)
+	}
+}
+
+func (c *coordinator) newSubmissionTask(disputed sealedClaim) *task {
 	evidence := c.sweeper.newTask(settledWork, (*sweeper).submitEvidence, []sealedClaim{disputed})
 	if !disputed.isAssigned {
 		evidence.startTime = time.Now().Add(evidenceDelayFactor * c.pacer.getDelay(disputed.Sequence))
+	} else if len(disputed.stored) == 0 && disputed.status != statusFinal { // The feed is about to announce the refutation.
+		evidence.startTime = time.Now().Add(minBackupDelay)
 	}
 	return evidence
 }
@@ -272,32 +323,49 @@ func (c *coordinator) startTasks(ctx context.Context) {
 		due.startTime = time.Time{}
 		c.enqueueTask(due)
 	}
+	c.endBackupWaits()
 	if !c.deferred.isEmpty() && c.settledWeight < maxSettledWeight/2 && !c.hasTask(c.deferredRead) {
 		c.deferredRead, c.deferred = c.sweeper.newDeferredReadTask(c.registryEpoch, c.deferred), sequenceRange{}
 		c.scheduleTask(c.deferredRead)
 	}
+	var startedTasks []*task
 	for kind := range taskKindCount {
 		for len(c.queues[kind]) > 0 && c.canStart(kind) {
 			started := c.mergeQueuedCounts(c.queues[kind].popTask())
 			started.holdsWatermark = c.sweeper.designation.Load() != nil && len(c.openTasks) > 0 && c.openTasks[0].task == started
+			if kind == settledWork && len(started.claims) == 1 {
+				c.announced.attachOmissions(&started.claims[0])
+			}
 			c.runningCounts[kind]++
-			c.workers.Go(func() {
-				result := started.run(c.sweeper, ctx, started)
-				select {
-				case c.completions <- completion{started, result}:
-				case <-ctx.Done():
-				}
-			})
+			startedTasks = append(startedTasks, started)
 		}
 	}
+	c.refutationGroup.SetSize(c.countRunningRefutations())
+	for _, started := range startedTasks {
+		taskCtx := ctx
+		if started.kind.isRefutation() {
+			taskCtx = c.refutationGroup.BindContext(ctx)
+		}
+		c.workers.Go(func() {
+			result := started.run(c.sweeper, taskCtx, started)
+			select {
+			case c.completions <- completion{started, result}:
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+func (c *coordinator) countRunningRefutations() int {
+	return c.runningCounts[assignedRefutation] + c.runningCounts[backupRefutation] + c.runningCounts[repeatedRefutation]
 }
 
 func (c *coordinator) canStart(kind taskKind) bool {
 	switch running := &c.runningCounts; {
 	case kind.isRefutation() && !c.resendTime.IsZero():
-		return running[assignedRefutation]+running[backupRefutation]+running[repeatedRefutation] == 0 && time.Now().After(c.resendTime)
+		return c.countRunningRefutations() == 0 && time.Now().After(c.resendTime)
 	case kind == backupRefutation:
-		return running[kind] < c.pacer.concurrency
+		return running[kind] < c.pacer.concurrency && !c.pacer.isPaused()
 	case kind == settledWork && slices.ContainsFunc(firstAttemptKinds, func(open taskKind) bool { return len(c.queues[open]) > 0 }):
 		return false
 	default:

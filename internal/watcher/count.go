@@ -50,7 +50,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			response, err := s.readClaim(ctx, sealed)
 			if canRead = err == nil; canRead {
 				if sealed.status = response.GetClaim().GetStatus(); sealed.status == statusOpen && undercountingIndex != nil && canCompare {
-					if canCompare = s.isOfClaimChain(ctx, failures[i].undercountCheckpoint, response.GetClaim()); canCompare {
+					if canCompare = s.isOfClaimChain(ctx, failures[i].undercountCheckpoint, response.GetClaim(), sealed.ThroughHeight); canCompare {
 						s.markIndexFaulty(undercountingIndex, sealed)
 					}
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/internal/index"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -13,16 +14,56 @@ import (
 // the first one, and the claim that fills its gap proves them all.
 const maxSeriesEvidence = 256
 
+// maxRedundantEvidence is the most omissions of a claim that a watcher submits although they change no verdict. The other watchers
+// then learn from the feed that none is left, and each of them saves a request.
+const maxRedundantEvidence = 4
+
 // needsEvidence reports whether a claim with a surplus may be left, once settled, with an unrecorded omission that
 // can change a verdict. A refutation records one omission.
 func (c *sealedClaim) needsEvidence() bool {
+	if c.isCounted && len(c.stored) > 0 && uint64(len(c.stored)) >= c.surplus {
+		return false
+	}
 	if c.status == statusRefuted {
 		return c.surplus > 1 || !c.isCounted
 	}
 	return c.status != statusVoid
 }
 
+// isCheckableLocally reports whether the indexes and c.stored can show that c needs no evidence. The feed has no members.
+func (c *sealedClaim) isCheckableLocally() bool {
+	return c.isCounted && c.HasSubject && c.MemberCount == 0 && len(c.stored) > 0
+}
+
+// hasStoredEachTerm reports whether the indexes show, without a request to the registry or a source, that the latest event of each
+// term is among disputed.stored.
+func (w *Watcher) hasStoredEachTerm(ctx context.Context, disputed sealedClaim) bool {
+	if !disputed.isCheckableLocally() {
+		return false
+	}
+	defer w.Indexes.acquireBackgroundSlot()()
+	finder := &omissionFinder{Watcher: w, scope: disputed.getScope(w.Genesis.Source.ID), excluded: disputed.stored}
+	heights, err := finder.findLatestHeightOfEachTerm(ctx)
+	for height := range heights {
+		if hasSurplus, err := finder.hasSurplusAt(ctx, height); hasSurplus || err != nil {
+			return false
+		}
+	}
+	return err == nil && len(heights) > 0
+}
+
+// checkStoredOmissions precedes the delay of a submission of evidence, so that most claims never wait for one.
+func (s *sweeper) checkStoredOmissions(ctx context.Context, check *task) outcome {
+	if s.hasStoredEachTerm(ctx, check.claims[0]) {
+		return outcome{}
+	}
+	return outcome{lackingEvidence: check.claims}
+}
+
 func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
+	if !evidence.claims[0].needsEvidence() || s.hasStoredEachTerm(ctx, evidence.claims[0]) {
+		return outcome{}
+	}
 	if err := s.Indexes.evidenceSlots.Acquire(ctx, 1); err != nil {
 		return outcome{err: err}
 	}
@@ -48,7 +89,7 @@ func (s *sweeper) submitEvidence(ctx context.Context, evidence *task) outcome {
 	case finder.scope.IsAllWallet():
 		err = finder.submitLatestOmissions(ctx, int(min(disputed.surplus, maxSeriesEvidence)))
 	case disputed.HasSubject || disputed.status != statusRefuted:
-		err = finder.submitLatestOfEachTerm(ctx)
+		err = finder.submitWalletEvidence(ctx, disputed)
 	}
 	if errors.Is(err, errNoSurplus) {
 		err = nil
@@ -87,30 +128,41 @@ func (f *omissionFinder) submitLatestOmissions(ctx context.Context, omissionCoun
 	return nil
 }
 
-// submitLatestOfEachTerm stores an omission, which ends a final claim's use as coverage, and the latest omission of
+// submitWalletEvidence stores an omission, which ends a final claim's use as coverage, and the latest omission of
 // each term, so that a refutation with a harmless event does not hide another one.
-func (f *omissionFinder) submitLatestOfEachTerm(ctx context.Context) error {
-	proofs, err := f.proveLatestOmissions(ctx)
-	if err == nil {
-		err = f.submitProofs(ctx, proofs)
+func (f *omissionFinder) submitWalletEvidence(ctx context.Context, disputed sealedClaim) error {
+	members := f.excluded
+	if f.excluded = addPositions(members, disputed.stored...); len(disputed.stored) == 0 {
+		if err := f.submitLatestOmissions(ctx, 1); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	listStored := func() []ledger.Position {
+		return slices.DeleteFunc(slices.Clone(f.excluded), func(position ledger.Position) bool {
+			_, isMember := slices.BinarySearchFunc(members, position, ledger.Position.Compare)
+			return isMember
+		})
 	}
 	heights, err := f.findLatestHeightOfEachTerm(ctx)
 	if err != nil {
 		return err
 	}
+	stored := listStored()
 	for height := range heights {
-		if err := f.submitLatestInBlock(ctx, height, height == getPosition(proofs[0]).Height); err != nil {
+		if err := f.submitLatestInBlock(ctx, height, len(index.ListLogIndexes(stored, height)) > 0); err != nil {
 			return err
 		}
+	}
+	wasAnnounced := len(disputed.stored) > 0
+	disputed.stored = listStored()
+	if remainingCount := int(disputed.surplus) - len(disputed.stored); wasAnnounced && remainingCount <= maxRedundantEvidence && !f.hasStoredEachTerm(ctx, disputed) {
+		return f.submitLatestOmissions(ctx, remainingCount)
 	}
 	return nil
 }
 
-// submitLatestInBlock stores the last event of each term at height, unless it is a member. wasProved reports that a
-// source's answer for that block is stored. An answer can lack a term, so if a surplus remains, the block itself decides.
+// submitLatestInBlock stores the last event of each term at height, unless it is a member. wasProved reports that an
+// omission of that block is stored. A source's answer can lack a term, so if a surplus remains, the block itself decides.
 func (f *omissionFinder) submitLatestInBlock(ctx context.Context, height uint64, wasProved bool) error {
 	if hasSurplus, err := f.hasSurplusAt(ctx, height); err != nil || !hasSurplus {
 		return err
@@ -144,7 +196,7 @@ func (f *omissionFinder) submitProofs(ctx context.Context, proofs []*bcrv1.Event
 		if _, err := f.Registry.SubmitEvidence(ctx, &bcrv1.SubmitEvidenceRequest{ClaimId: f.claimID, Proof: proof}); err != nil {
 			return err
 		}
-		f.excludePosition(getPosition(proof))
+		f.excluded = addPositions(f.excluded, getPosition(proof))
 	}
 	return nil
 }

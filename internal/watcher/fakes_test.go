@@ -198,6 +198,9 @@ type fakeRegistry struct {
 	claimReadCount int
 	// assignsToAll stands for subscribers that are each alone on their replica.
 	assignsToAll bool
+	// omissions is announced only with announcesOmissions.
+	omissions          []claim.StoredOmission
+	announcesOmissions bool
 }
 
 // readLocked returns the value of one of the registry's fields.
@@ -212,7 +215,7 @@ func (f *fakeRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamSwe
 		return apierror.New(apierror.WrongEpoch, "wrong epoch")
 	}
 	f.mutex.Lock()
-	next, refutedCount := max(request.GetFromSequence(), 1), 0
+	next, refutedCount, omissionCount := max(request.GetFromSequence(), 1), 0, 0
 	if request.GetSkipSettled() && !request.GetSeriesOnly() {
 		f.startSequence, next = request.GetFromSequence(), max(next, f.oldestOpenSequence)
 	}
@@ -224,6 +227,9 @@ func (f *fakeRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamSwe
 		f.mutex.Lock()
 		response := f.readResponse(next, request.GetSeriesOnly())
 		response.RefutedSequences = f.refuted[refutedCount:]
+		if f.announcesOmissions {
+			response.StoredOmissions, omissionCount = claim.AppendStoredOmissions(nil, f.omissions[omissionCount:]), len(f.omissions)
+		}
 		next, refutedCount = response.GetNextSequence(), len(f.refuted)
 		f.mutex.Unlock()
 		if err := cmp.Or(handle(response), wait.Sleep(ctx, feedInterval)); err != nil {
@@ -308,6 +314,7 @@ func (f *fakeRegistry) Refute(_ context.Context, request *bcrv1.RefuteRequest) (
 	}
 	f.claims[sequence-1].status = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
 	f.refuted = append(f.refuted, sequence)
+	f.storeOmission(request.GetClaimId(), request.GetProof())
 	return &bcrv1.RefuteResponse{}, nil
 }
 
@@ -317,7 +324,13 @@ func (f *fakeRegistry) SubmitEvidence(_ context.Context, request *bcrv1.SubmitEv
 	defer f.mutex.Unlock()
 	f.evidenceHeights = append(f.evidenceHeights, request.GetProof().GetEvent().GetPosition().GetHeight())
 	f.evidencePositions = append(f.evidencePositions, ledger.PositionFromProto(request.GetProof().GetEvent().GetPosition()))
+	f.storeOmission(request.GetClaimId(), request.GetProof())
 	return &bcrv1.SubmitEvidenceResponse{}, nil
+}
+
+func (f *fakeRegistry) storeOmission(claimID string, proof *bcrv1.EventProof) {
+	sequence, _ := strconv.ParseUint(claimID, 10, 64)
+	f.omissions = append(f.omissions, claim.StoredOmission{Sequence: sequence, Position: ledger.PositionFromProto(proof.GetEvent().GetPosition())})
 }
 
 func (f *fakeRegistry) ReportSweep(_ context.Context, request *bcrv1.ReportSweepRequest) (*bcrv1.ReportSweepResponse, error) {

@@ -99,6 +99,11 @@ func (w *Watcher) readSettledPage(ctx context.Context, registryEpoch uint64, seq
 				claims[offset].status = statusRefuted
 			}
 		}
+		for _, omission := range message.omissions {
+			if offset := omission.Sequence - sequences.first; offset < uint64(len(claims)) {
+				claims[offset].stored = addPositions(claims[offset].stored, omission.Position)
+			}
+		}
 		return errPageComplete
 	})
 	if !errors.Is(err, errPageComplete) {

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -14,6 +15,7 @@ const (
 	// statusUnknown is that of a claim that does not hold the watermark, and whose settlement the watcher has not read.
 	statusUnknown = bcrv1.ClaimStatus_CLAIM_STATUS_UNSPECIFIED
 	statusOpen    = bcrv1.ClaimStatus_CLAIM_STATUS_OPEN
+	statusFinal   = bcrv1.ClaimStatus_CLAIM_STATUS_FINAL
 	statusRefuted = bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED
 	statusVoid    = bcrv1.ClaimStatus_CLAIM_STATUS_VOID
 )
@@ -31,6 +33,8 @@ type sealedClaim struct {
 	// isCounted is that of the checkResult from which surplus came.
 	isCounted bool
 	status    bcrv1.ClaimStatus
+	// stored has omissions that the registry is known to have stored against the claim, in ascending order. Copies share it.
+	stored []ledger.Position
 	// isAssigned reports that the replica sent the claim to this watcher first.
 	isAssigned bool
 	// split is set once the watcher has begun to read the blocks in which the claim begins or ends.
@@ -75,8 +79,9 @@ var (
 // feedMessage is a response of the sweep feed, with the filter of each record and the tasks that count its claims.
 type feedMessage struct {
 	*bcrv1.StreamSweepResponse
-	filters []*claim.Filter
-	tasks   []*task
+	filters   []*claim.Filter
+	tasks     []*task
+	omissions []claim.StoredOmission
 }
 
 // getFirstSequence returns the sequence of the first record, or else of the next claim. It is not for a series feed.
@@ -115,6 +120,9 @@ func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *
 		return message, fmt.Errorf("assigned_count %d exceeds the record count %d", response.GetAssignedCount(), len(buffer.records))
 	}
 	message = feedMessage{StreamSweepResponse: response, filters: make([]*claim.Filter, len(buffer.records))}
+	if message.omissions, err = claim.DecodeStoredOmissions(response.GetStoredOmissions()); err != nil {
+		return message, err
+	}
 	for i := range buffer.records {
 		record := &buffer.records[i]
 		if message.filters[i] = t[record.FilterID]; message.filters[i] == nil {

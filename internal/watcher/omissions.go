@@ -39,6 +39,7 @@ func (w *Watcher) readClaim(ctx context.Context, sealed sealedClaim) (*bcrv1.Get
 		Consistency:      sealed.getConsistency(),
 		Sequence:         sealed.Sequence,
 		IncludePositions: true,
+		OutlineOnly:      true,
 	})
 }
 
@@ -65,10 +66,14 @@ func getPosition(proof *bcrv1.EventProof) ledger.Position {
 	return ledger.PositionFromProto(proof.GetEvent().GetPosition())
 }
 
-func (f *omissionFinder) excludePosition(position ledger.Position) {
-	if index, isPresent := slices.BinarySearchFunc(f.excluded, position, ledger.Position.Compare); !isPresent {
-		f.excluded = slices.Insert(f.excluded, index, position)
+// addPositions returns the union of the ascending positions and added. It does not modify positions.
+func addPositions(positions []ledger.Position, added ...ledger.Position) []ledger.Position {
+	if len(added) == 0 {
+		return positions
 	}
+	union := slices.Concat(positions, added)
+	slices.SortFunc(union, ledger.Position.Compare)
+	return slices.Compact(union)
 }
 
 // proveLatestOmissions returns at least one proof, from the latest block in which an index has a surplus. The error is

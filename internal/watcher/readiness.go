@@ -42,13 +42,11 @@ func (s *feedStatus) checkFlowing() error {
 // index covers dueHeight and none has proven faulty. The watchers share their sources and indexes.
 func CheckReady(ctx context.Context, dueHeight uint64, watchers ...*Watcher) (problem, indexProblem error) {
 	var feedErr error
-	isSigning := false
 	for _, checked := range watchers {
-		isSigning = isSigning || checked.Key != nil
 		feedErr = cmp.Or(feedErr, checked.fullFeed.checkFlowing(), checked.seriesFeed.checkFlowing())
 	}
 	shared := watchers[0]
-	return errors.Join(feedErr, shared.probeSources(ctx)), errors.Join(shared.probeIndexes(ctx, dueHeight, isSigning), shared.Indexes.CheckTrusted(ctx))
+	return errors.Join(feedErr, shared.probeSources(ctx)), errors.Join(shared.probeIndexes(ctx, dueHeight), shared.Indexes.CheckTrusted(ctx))
 }
 
 // warnUntilReady reveals a wrong URL or directory before a false claim depends on it.
@@ -79,7 +77,7 @@ func (c Config) probeSources(ctx context.Context) (failures error) {
 }
 
 // probeIndexes counts an arbitrary term in the block at dueHeight or the source's first, on every shard.
-func (w *Watcher) probeIndexes(ctx context.Context, dueHeight uint64, isSigning bool) error {
+func (w *Watcher) probeIndexes(ctx context.Context, dueHeight uint64) error {
 	filter, err := claim.NewFilter([]claim.Term{{Slot: claim.Topic1}})
 	if err != nil {
 		return err
@@ -93,7 +91,7 @@ func (w *Watcher) probeIndexes(ctx context.Context, dueHeight uint64, isSigning 
 		for shardIndex, subject := range index.SampleShardSubjects(probed.Index) {
 			scopes[0].Subject = &subject
 			probed.CountEvents(ctx, scopes, results)
-			if err := cmp.Or(results[0].Err, w.checkCheckpoint(ctx, probed, results[0].Checkpoint, position == 0 && isSigning)); err != nil {
+			if err := cmp.Or(results[0].Err, w.checkCheckpoint(ctx, probed, results[0].Checkpoint, position == 0)); err != nil {
 				return fmt.Errorf("index %s, shard %d: %w", probed.name, shardIndex, err)
 			}
 		}

@@ -19,6 +19,8 @@ const (
 	backupCount
 	// repeatedCount is for open claims that an earlier count could not check.
 	repeatedCount
+	// backupWait holds the false claims of one rank while the watcher leaves them to others, who usually refute them all.
+	backupWait
 	assignedRefutation
 	backupRefutation
 	// repeatedRefutation keeps refutations that cannot succeed from starving new ones.
@@ -29,7 +31,7 @@ const (
 )
 
 // firstAttemptKinds are the queues that must be empty before a task of settledWork starts.
-var firstAttemptKinds = []taskKind{assignedCount, backupCount, assignedRefutation, backupRefutation}
+var firstAttemptKinds = []taskKind{assignedCount, backupCount, backupWait, assignedRefutation, backupRefutation}
 
 func (k taskKind) isRefutation() bool { return k >= assignedRefutation && k <= repeatedRefutation }
 
@@ -103,6 +105,8 @@ type outcome struct {
 	failure       countFailure
 	// disputed has the claims with a surplus, and settled those that were settled before an index could count them.
 	disputed, settled []sealedClaim
+	// lackingEvidence has the settled claims whose stored omissions do not suffice.
+	lackingEvidence []sealedClaim
 	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.
 	status bcrv1.ClaimStatus
 	isWon  bool

@@ -74,6 +74,11 @@ func WithSourceKey(ctx context.Context, key *ecdsa.PrivateKey, sourceID common.H
 	return context.WithValue(ctx, sourceIssuerKey{}, &Issuer{Key: key, Audience: sourceID})
 }
 
+// CopySourceIssuer returns ctx with the Issuer of origin, or with none.
+func CopySourceIssuer(ctx, origin context.Context) context.Context {
+	return context.WithValue(ctx, sourceIssuerKey{}, GetSourceIssuer(origin))
+}
+
 // GetSourceIssuer returns the Issuer of WithSourceKey, or nil.
 func GetSourceIssuer(ctx context.Context) *Issuer {
 	issuer, _ := ctx.Value(sourceIssuerKey{}).(*Issuer)

@@ -1,4 +1,4 @@
-// Package multiplex holds the limits of RegistryService.Multiplex and SourceService.BatchPrepareClaims, on which clients and servers
+// Package multiplex holds the limits of RegistryService.Multiplex and the batches of SourceService, on which clients and servers
 // must agree.
 package multiplex
 
@@ -11,4 +11,6 @@ const (
 	MaxCallBytes = 16 << 10
 	// MaxPreparedClaims bounds the requests of BatchPrepareClaims.
 	MaxPreparedClaims = 32
+	// MaxProvedEvents bounds the requests of BatchProveEvents.
+	MaxProvedEvents = 64
 )

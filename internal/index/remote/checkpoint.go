@@ -119,7 +119,7 @@ func (b *AttestedBlocks) bindEmptyIndex(writer *index.Writer) error {
 }
 
 // ErrNoCheckpoint is the error for a count whose blocks cannot be compared with a registry's.
-var ErrNoCheckpoint = apierror.New(apierror.RangeNotCovered, "the index names no checkpoint; upgrade its server, or run its writer")
+var ErrNoCheckpoint = apierror.New(apierror.RangeNotCovered, "the index names no checkpoint; run its writer")
 
 // FindCommonHeight returns the height through which the blocks of indexed are proven to be those of b.Checkpoint. indexed
 // is the checkpoint of an index.CountResult. The reason is CheckpointMismatch if the two are of different chains.

@@ -66,7 +66,7 @@ func (s *writeService) shareSettlement(claimID common.Hash) {
 			return nil, err
 		}
 		commitIndex = view.CommitIndex()
-		return view.GetClaim(sequence)
+		return view.GetClaimOutline(sequence)
 	})
 	if settlement := sealed.GetSettlement(); settlement != nil {
 		refusal := apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",

@@ -63,7 +63,7 @@ func (f *sweepFeed) readPage(view *registry.View, firstSequence, endSequence reg
 	if err != nil {
 		return nil, err
 	}
-	page.refutedSequences, err = view.ListRefutedSequences(page.firstCommitIndex, min(page.commitIndex+refutationLookahead, view.CommitIndex()))
+	err = page.readOmissions(view, page.firstCommitIndex, min(page.commitIndex+refutationLookahead, view.CommitIndex()))
 	if err == nil && !isLast {
 		f.pages.Add(pageKey{firstSequence, page.registryEpoch, page.unfreezeEpoch}, page, page.estimateSize())
 	}
@@ -71,7 +71,7 @@ func (f *sweepFeed) readPage(view *registry.View, firstSequence, endSequence reg
 }
 
 func (b *sweepBatch) estimateSize() int {
-	size := 256 + cap(b.records) + 8*cap(b.refutedSequences)
+	size := 256 + cap(b.records) + cap(b.storedOmissions) + 8*cap(b.refutedSequences)
 	for _, filter := range b.filters {
 		size += filter.weight
 	}

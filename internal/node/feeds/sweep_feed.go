@@ -72,6 +72,7 @@ type sweepBatch struct {
 	recordCount      int
 	filters          []filterDefinition
 	refutedSequences []uint64
+	storedOmissions  []byte
 	// isPartial reports that the state had later seals.
 	isPartial bool
 
@@ -157,7 +158,7 @@ func (f *sweepFeed) publishBatches(ctx context.Context) {
 		if err != nil {
 			batch = &sweepBatch{err: err}
 		}
-		hasChanges := batch.recordCount > 0 || batch.firstSequence != previous.nextSequence || len(batch.refutedSequences) > 0
+		hasChanges := batch.recordCount > 0 || batch.firstSequence != previous.nextSequence || len(batch.refutedSequences)+len(batch.storedOmissions) > 0
 		if hasChanges || time.Since(previous.publishTime) >= sweepIdleInterval {
 			batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
 			previous.next = batch
@@ -185,11 +186,17 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	if batch, err = f.readBatch(view, firstSequence, endSequence); err != nil || f.isSeries {
 		return batch, view.Superseded(), err
 	}
-	batch.refutedSequences, err = view.ListRefutedSequences(f.announcedIndex, view.CommitIndex())
+	err = batch.readOmissions(view, f.announcedIndex, view.CommitIndex())
 	if f.announcedIndex = view.CommitIndex(); len(batch.refutedSequences) > 0 {
 		f.recordRefutation()
 	}
 	return batch, view.Superseded(), err
+}
+
+func (b *sweepBatch) readOmissions(view *registry.View, afterCommitIndex, throughCommitIndex registry.CommitIndex) error {
+	refutedSequences, omissions, err := view.ListOmissions(afterCommitIndex, throughCommitIndex)
+	b.refutedSequences, b.storedOmissions = refutedSequences, claim.AppendStoredOmissions(nil, omissions)
+	return err
 }
 
 // readBatch reads as many of the seals from firstSequence to endSequence-1 as one message holds. view must

@@ -123,6 +123,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	s.records = s.records[:0]
 	for last = first; ; last = last.next {
 		response.RefutedSequences = append(response.RefutedSequences, last.refutedSequences...)
+		response.StoredOmissions = append(response.StoredOmissions, last.storedOmissions...)
 		if s.nextSequence == last.firstSequence {
 			s.records, s.nextSequence = append(s.records, last.records...), last.nextSequence
 			recordCount += last.recordCount

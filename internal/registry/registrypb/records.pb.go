@@ -1279,9 +1279,11 @@ type FeedRecord struct {
 	Evidence         *v1.Evidence           `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	SettledSequences []uint64               `protobuf:"varint,5,rep,packed,name=settled_sequences,json=settledSequences,proto3" json:"settled_sequences,omitempty"`
 	// The settlements are refutations.
-	Refuted       bool `protobuf:"varint,6,opt,name=refuted,proto3" json:"refuted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refuted bool `protobuf:"varint,6,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	// The event of a refutation, from rules version 5. The settlement has it too, but with a proof that is slow to decode.
+	RefutingPosition *v1.Position `protobuf:"bytes,7,opt,name=refuting_position,json=refutingPosition,proto3" json:"refuting_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedRecord) Reset() {
@@ -1354,6 +1356,13 @@ func (x *FeedRecord) GetRefuted() bool {
 		return x.Refuted
 	}
 	return false
+}
+
+func (x *FeedRecord) GetRefutingPosition() *v1.Position {
+	if x != nil {
+		return x.RefutingPosition
+	}
+	return nil
 }
 
 // SignerChange is a set of certificate signers, with the signatures of its predecessor.
@@ -1560,7 +1569,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\ftopic_filter\x18\x06 \x01(\x06R\vtopicFilter\"A\n" +
 	"\fProvenEvents\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12\x16\n" +
-	"\x06events\x18\x02 \x03(\fR\x06events\"\x8d\x02\n" +
+	"\x06events\x18\x02 \x03(\fR\x06events\"\xcc\x02\n" +
 	"\n" +
 	"FeedRecord\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x04R\aclockMs\x12:\n" +
@@ -1568,7 +1577,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\btransfer\x18\x03 \x01(\v2\x17.bcr.v1.AppliedTransferR\btransfer\x12,\n" +
 	"\bevidence\x18\x04 \x01(\v2\x10.bcr.v1.EvidenceR\bevidence\x12+\n" +
 	"\x11settled_sequences\x18\x05 \x03(\x04R\x10settledSequences\x12\x18\n" +
-	"\arefuted\x18\x06 \x01(\bR\arefuted\"\xf6\x01\n" +
+	"\arefuted\x18\x06 \x01(\bR\arefuted\x12=\n" +
+	"\x11refuting_position\x18\a \x01(\v2\x10.bcr.v1.PositionR\x10refutingPosition\"\xf6\x01\n" +
 	"\fSignerChange\x12\x1f\n" +
 	"\vgenesis_set\x18\x01 \x01(\fR\n" +
 	"genesisSet\x12\x1a\n" +
@@ -1621,6 +1631,7 @@ var file_bcr_internal_registry_v1_records_proto_goTypes = []any{
 	(*v1.Balance)(nil),            // 23: bcr.v1.Balance
 	(*v1.AppliedTransfer)(nil),    // 24: bcr.v1.AppliedTransfer
 	(*v1.Evidence)(nil),           // 25: bcr.v1.Evidence
+	(*v1.Position)(nil),           // 26: bcr.v1.Position
 }
 var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
 	14, // 0: bcr.internal.registry.v1.Settings.source:type_name -> bcr.v1.SourceDescriptor
@@ -1639,12 +1650,13 @@ var file_bcr_internal_registry_v1_records_proto_depIdxs = []int32{
 	23, // 13: bcr.internal.registry.v1.FeedRecord.genesis_balances:type_name -> bcr.v1.Balance
 	24, // 14: bcr.internal.registry.v1.FeedRecord.transfer:type_name -> bcr.v1.AppliedTransfer
 	25, // 15: bcr.internal.registry.v1.FeedRecord.evidence:type_name -> bcr.v1.Evidence
-	13, // 16: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	26, // 16: bcr.internal.registry.v1.FeedRecord.refuting_position:type_name -> bcr.v1.Position
+	13, // 17: bcr.internal.registry.v1.SignerChange.signers:type_name -> bcr.internal.registry.v1.SignerChange.SignersEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_records_proto_init() }

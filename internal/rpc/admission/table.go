@@ -139,7 +139,7 @@ var table = []*limits{claims, {
 	procedures: []string{api.SourceServiceBatchPrepareClaimsProcedure},
 }, {
 	name: "omission", capacityBytes: 208 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes, workers: refutationWorkers, hasLargeResponses: true,
-	procedures: []string{api.SourceServiceProveEventsProcedure, api.SourceServiceFindOmissionsProcedure},
+	procedures: []string{api.SourceServiceProveEventsProcedure, api.SourceServiceBatchProveEventsProcedure, api.SourceServiceFindOmissionsProcedure},
 }, {
 	// A source passes each confirmation request to every attestor, whose class holds those of many sources.
 	name: "confirmations", capacityBytes: 32 * mib, overheadBytes: 128 * kib, maxRequestBytes: kib,

@@ -15,34 +15,51 @@ import (
 const (
 	// maxBatchedMembers keeps each proof in a batch short, and its response small. 95% of the standard mix is below it.
 	maxBatchedMembers = 100
-	// The claims of a batch run concurrently, because they may wait for other shards.
-	maxConcurrentPreparations = 16
-	preparationBytes          = 64 << 10
+	// The requests of a batch run concurrently, because they may wait for other shards.
+	maxConcurrentRequests = 16
+	requestBytes          = 64 << 10
 )
 
 // BatchPrepareClaims implements SourceService.
 func (s *service) BatchPrepareClaims(ctx context.Context, request *bcrv1.BatchPrepareClaimsRequest) (*bcrv1.BatchPrepareClaimsResponse, error) {
-	requests := request.GetRequests()
-	if len(requests) > multiplex.MaxPreparedClaims {
-		return nil, apierror.New(apierror.LimitExceeded, "the batch has %d requests; the limit is %d", len(requests), multiplex.MaxPreparedClaims)
+	responses, err := serveClientBatch(ctx, request.GetRequests(), multiplex.MaxPreparedClaims, func(element *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+		return s.prepareClaim(ctx, element, maxBatchedMembers)
+	})
+	return &bcrv1.BatchPrepareClaimsResponse{Responses: responses}, err
+}
+
+// BatchProveEvents implements SourceService.
+func (s *service) BatchProveEvents(ctx context.Context, request *bcrv1.BatchProveEventsRequest) (*bcrv1.BatchProveEventsResponse, error) {
+	responses, err := serveClientBatch(ctx, request.GetRequests(), multiplex.MaxProvedEvents, func(element *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
+		element.LatestOnly = true
+		return s.ProveEvents(ctx, element)
+	})
+	return &bcrv1.BatchProveEventsResponse{Responses: responses}, err
+}
+
+// serveClientBatch returns an empty response for each request that serve fails. The caller learns the cause when it repeats the request alone.
+func serveClientBatch[Request, Response any](ctx context.Context, requests []*Request, maxCount int, serve func(*Request) (*Response, error)) ([]*Response, error) {
+	if len(requests) > maxCount {
+		return nil, apierror.New(apierror.LimitExceeded, "the batch has %d requests; the limit is %d", len(requests), maxCount)
 	}
-	if err := admission.ReserveMemory(ctx, min(len(requests), maxConcurrentPreparations)*preparationBytes); err != nil {
+	workerCount := min(len(requests), maxConcurrentRequests)
+	if err := admission.ReserveMemory(ctx, workerCount*requestBytes); err != nil {
 		return nil, err
 	}
-	responses := make([]*bcrv1.PrepareClaimResponse, len(requests))
+	responses := make([]*Response, len(requests))
 	var tasks errgroup.Group
-	tasks.SetLimit(maxConcurrentPreparations)
+	tasks.SetLimit(workerCount)
 	for i := range requests {
 		tasks.Go(func() error {
 			err := httpserver.RecoverPanic(func() (err error) {
-				responses[i], err = s.prepareClaim(ctx, requests[i], maxBatchedMembers)
+				responses[i], err = serve(requests[i])
 				return err
 			})
-			if err != nil { // The caller learns the cause when it repeats the request alone.
-				responses[i] = new(bcrv1.PrepareClaimResponse)
+			if err != nil {
+				responses[i] = new(Response)
 			}
 			return nil
 		})
 	}
-	return &bcrv1.BatchPrepareClaimsResponse{Responses: responses}, tasks.Wait()
+	return responses, tasks.Wait()
 }

@@ -274,7 +274,7 @@ func (*Consistency_Stale) isConsistency_Level() {}
 // MultiplexRequest has at most 64 KiB.
 type MultiplexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "SubmitClaim", "GetVerdict", "GetGaps", "PlanClaims", "ListRequiredMembers" or "GetRegistry".
+	// "SubmitClaim", "GetVerdict", "GetGaps", "PlanClaims", "ListRequiredMembers", "GetRegistry", "GetClaim" or "Refute".
 	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
 	// At most 256 requests of that method in binary protobuf, of at most 16 KiB each.
 	Requests      [][]byte `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -2043,8 +2043,10 @@ type GetClaimRequest struct {
 	ClaimId          string `protobuf:"bytes,2,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	Sequence         uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	IncludePositions bool   `protobuf:"varint,4,opt,name=include_positions,json=includePositions,proto3" json:"include_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Returns only what a refuter needs: claim_id, sequence, status, checkpoint, and any settlement without its omission.
+	OutlineOnly   bool `protobuf:"varint,5,opt,name=outline_only,json=outlineOnly,proto3" json:"outline_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClaimRequest) Reset() {
@@ -2101,6 +2103,13 @@ func (x *GetClaimRequest) GetSequence() uint64 {
 func (x *GetClaimRequest) GetIncludePositions() bool {
 	if x != nil {
 		return x.IncludePositions
+	}
+	return false
+}
+
+func (x *GetClaimRequest) GetOutlineOnly() bool {
+	if x != nil {
+		return x.OutlineOnly
 	}
 	return false
 }
@@ -5211,8 +5220,12 @@ type StreamSweepResponse struct {
 	AssignedCount uint32 `protobuf:"varint,9,opt,name=assigned_count,json=assignedCount,proto3" json:"assigned_count,omitempty"`
 	// Neither this response nor a later one uses a filter definition of an earlier response.
 	ResetsFilters bool `protobuf:"varint,10,opt,name=resets_filters,json=resetsFilters,proto3" json:"resets_filters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The events that refutations and evidence have stored since the previous response, so that watchers do not submit them
+	// again. Each is four varints: the claim's sequence, the height, the transaction index and the log index. As with
+	// refuted_sequences, a stream that is catching up may omit or repeat them.
+	StoredOmissions []byte `protobuf:"bytes,11,opt,name=stored_omissions,json=storedOmissions,proto3" json:"stored_omissions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamSweepResponse) Reset() {
@@ -5313,6 +5326,13 @@ func (x *StreamSweepResponse) GetResetsFilters() bool {
 		return x.ResetsFilters
 	}
 	return false
+}
+
+func (x *StreamSweepResponse) GetStoredOmissions() []byte {
+	if x != nil {
+		return x.StoredOmissions
+	}
+	return nil
 }
 
 var File_bcr_v1_registry_proto protoreflect.FileDescriptor
@@ -5458,12 +5478,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"timestamps\x12&\n" +
 	"\ffound_height\x18\x02 \x01(\x04H\x00R\vfoundHeight\x88\x01\x01\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndexB\x0f\n" +
-	"\r_found_height\"\xac\x01\n" +
+	"\r_found_height\"\xcf\x01\n" +
 	"\x0fGetClaimRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
-	"\x11include_positions\x18\x04 \x01(\bR\x10includePositions\"~\n" +
+	"\x11include_positions\x18\x04 \x01(\bR\x10includePositions\x12!\n" +
+	"\foutline_only\x18\x05 \x01(\bR\voutlineOnly\"~\n" +
 	"\x10GetClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\x05claim\x18\x02 \x01(\v2\x13.bcr.v1.SealedClaimR\x05claim\x12\x1c\n" +
@@ -5703,7 +5724,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\fskip_settled\x18\x04 \x01(\bR\vskipSettled\"D\n" +
 	"\vSweepFilter\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x04R\bfilterId\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x8a\x03\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xb5\x03\n" +
 	"\x13StreamSweepResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x19\n" +
@@ -5715,7 +5736,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0eunfreeze_epoch\x18\b \x01(\x04R\runfreezeEpoch\x12%\n" +
 	"\x0eassigned_count\x18\t \x01(\rR\rassignedCount\x12%\n" +
 	"\x0eresets_filters\x18\n" +
-	" \x01(\bR\rresetsFilters*V\n" +
+	" \x01(\bR\rresetsFilters\x12)\n" +
+	"\x10stored_omissions\x18\v \x01(\fR\x0fstoredOmissions*V\n" +
 	"\aRenewal\x12\x17\n" +
 	"\x13RENEWAL_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18RENEWAL_AFTER_SETTLEMENT\x10\x01\x12\x14\n" +

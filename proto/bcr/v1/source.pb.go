@@ -699,6 +699,96 @@ func (x *ProveEventsResponse) GetProofs() []*EventProof {
 	return nil
 }
 
+type BatchProveEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64. Each counts as having latest_only.
+	Requests      []*ProveEventsRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchProveEventsRequest) Reset() {
+	*x = BatchProveEventsRequest{}
+	mi := &file_bcr_v1_source_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchProveEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchProveEventsRequest) ProtoMessage() {}
+
+func (x *BatchProveEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_source_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchProveEventsRequest.ProtoReflect.Descriptor instead.
+func (*BatchProveEventsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BatchProveEventsRequest) GetRequests() []*ProveEventsRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type BatchProveEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request. Send a request alone to learn why its response is empty.
+	Responses     []*ProveEventsResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchProveEventsResponse) Reset() {
+	*x = BatchProveEventsResponse{}
+	mi := &file_bcr_v1_source_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchProveEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchProveEventsResponse) ProtoMessage() {}
+
+func (x *BatchProveEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_source_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchProveEventsResponse.ProtoReflect.Descriptor instead.
+func (*BatchProveEventsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchProveEventsResponse) GetResponses() []*ProveEventsResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 type FindOmissionsRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Scope            *Scope                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
@@ -711,7 +801,7 @@ type FindOmissionsRequest struct {
 
 func (x *FindOmissionsRequest) Reset() {
 	*x = FindOmissionsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[12]
+	mi := &file_bcr_v1_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +813,7 @@ func (x *FindOmissionsRequest) String() string {
 func (*FindOmissionsRequest) ProtoMessage() {}
 
 func (x *FindOmissionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[12]
+	mi := &file_bcr_v1_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +826,7 @@ func (x *FindOmissionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOmissionsRequest.ProtoReflect.Descriptor instead.
 func (*FindOmissionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindOmissionsRequest) GetScope() *Scope {
@@ -770,7 +860,7 @@ type FindOmissionsResponse struct {
 
 func (x *FindOmissionsResponse) Reset() {
 	*x = FindOmissionsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[13]
+	mi := &file_bcr_v1_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +872,7 @@ func (x *FindOmissionsResponse) String() string {
 func (*FindOmissionsResponse) ProtoMessage() {}
 
 func (x *FindOmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[13]
+	mi := &file_bcr_v1_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +885,7 @@ func (x *FindOmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOmissionsResponse.ProtoReflect.Descriptor instead.
 func (*FindOmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindOmissionsResponse) GetProofs() []*EventProof {
@@ -855,13 +945,17 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\vlatest_only\x18\x04 \x01(\bR\n" +
 	"latestOnly\"A\n" +
 	"\x13ProveEventsResponse\x12*\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs\"\x86\x01\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs\"Q\n" +
+	"\x17BatchProveEventsRequest\x126\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.bcr.v1.ProveEventsRequestR\brequests\"U\n" +
+	"\x18BatchProveEventsResponse\x129\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1b.bcr.v1.ProveEventsResponseR\tresponses\"\x86\x01\n" +
 	"\x14FindOmissionsRequest\x12#\n" +
 	"\x05scope\x18\x01 \x01(\v2\r.bcr.v1.ScopeR\x05scope\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1c\n" +
 	"\tpositions\x18\x03 \x01(\fR\tpositions\"C\n" +
 	"\x15FindOmissionsResponse\x12*\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs2\xde\x04\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x12.bcr.v1.EventProofR\x06proofs2\xb5\x05\n" +
 	"\rSourceService\x12@\n" +
 	"\tGetSource\x12\x18.bcr.v1.GetSourceRequest\x1a\x19.bcr.v1.GetSourceResponse\x12C\n" +
 	"\n" +
@@ -869,7 +963,8 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\tGetBlocks\x12\x18.bcr.v1.GetBlocksRequest\x1a\x19.bcr.v1.GetBlocksResponse\x12I\n" +
 	"\fPrepareClaim\x12\x1b.bcr.v1.PrepareClaimRequest\x1a\x1c.bcr.v1.PrepareClaimResponse\x12[\n" +
 	"\x12BatchPrepareClaims\x12!.bcr.v1.BatchPrepareClaimsRequest\x1a\".bcr.v1.BatchPrepareClaimsResponse\x12F\n" +
-	"\vProveEvents\x12\x1a.bcr.v1.ProveEventsRequest\x1a\x1b.bcr.v1.ProveEventsResponse\x12L\n" +
+	"\vProveEvents\x12\x1a.bcr.v1.ProveEventsRequest\x1a\x1b.bcr.v1.ProveEventsResponse\x12U\n" +
+	"\x10BatchProveEvents\x12\x1f.bcr.v1.BatchProveEventsRequest\x1a .bcr.v1.BatchProveEventsResponse\x12L\n" +
 	"\rFindOmissions\x12\x1c.bcr.v1.FindOmissionsRequest\x1a\x1d.bcr.v1.FindOmissionsResponse\x12F\n" +
 	"\vConfirmHead\x12\x1a.bcr.v1.ConfirmHeadRequest\x1a\x1b.bcr.v1.ConfirmHeadResponseB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
@@ -885,7 +980,7 @@ func file_bcr_v1_source_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_source_proto_rawDescData
 }
 
-var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_bcr_v1_source_proto_goTypes = []any{
 	(*GetSourceRequest)(nil),           // 0: bcr.v1.GetSourceRequest
 	(*GetSourceResponse)(nil),          // 1: bcr.v1.GetSourceResponse
@@ -899,50 +994,56 @@ var file_bcr_v1_source_proto_goTypes = []any{
 	(*BatchPrepareClaimsResponse)(nil), // 9: bcr.v1.BatchPrepareClaimsResponse
 	(*ProveEventsRequest)(nil),         // 10: bcr.v1.ProveEventsRequest
 	(*ProveEventsResponse)(nil),        // 11: bcr.v1.ProveEventsResponse
-	(*FindOmissionsRequest)(nil),       // 12: bcr.v1.FindOmissionsRequest
-	(*FindOmissionsResponse)(nil),      // 13: bcr.v1.FindOmissionsResponse
-	(*SourceDescriptor)(nil),           // 14: bcr.v1.SourceDescriptor
-	(*SignedCheckpoint)(nil),           // 15: bcr.v1.SignedCheckpoint
-	(*Header)(nil),                     // 16: bcr.v1.Header
-	(*Claim)(nil),                      // 17: bcr.v1.Claim
-	(*Scope)(nil),                      // 18: bcr.v1.Scope
-	(*EventProof)(nil),                 // 19: bcr.v1.EventProof
-	(*ConfirmHeadRequest)(nil),         // 20: bcr.v1.ConfirmHeadRequest
-	(*ConfirmHeadResponse)(nil),        // 21: bcr.v1.ConfirmHeadResponse
+	(*BatchProveEventsRequest)(nil),    // 12: bcr.v1.BatchProveEventsRequest
+	(*BatchProveEventsResponse)(nil),   // 13: bcr.v1.BatchProveEventsResponse
+	(*FindOmissionsRequest)(nil),       // 14: bcr.v1.FindOmissionsRequest
+	(*FindOmissionsResponse)(nil),      // 15: bcr.v1.FindOmissionsResponse
+	(*SourceDescriptor)(nil),           // 16: bcr.v1.SourceDescriptor
+	(*SignedCheckpoint)(nil),           // 17: bcr.v1.SignedCheckpoint
+	(*Header)(nil),                     // 18: bcr.v1.Header
+	(*Claim)(nil),                      // 19: bcr.v1.Claim
+	(*Scope)(nil),                      // 20: bcr.v1.Scope
+	(*EventProof)(nil),                 // 21: bcr.v1.EventProof
+	(*ConfirmHeadRequest)(nil),         // 22: bcr.v1.ConfirmHeadRequest
+	(*ConfirmHeadResponse)(nil),        // 23: bcr.v1.ConfirmHeadResponse
 }
 var file_bcr_v1_source_proto_depIdxs = []int32{
-	14, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
-	15, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	16, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
-	17, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
-	17, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
+	16, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
+	17, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	18, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
+	19, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
+	19, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
 	6,  // 5: bcr.v1.BatchPrepareClaimsRequest.requests:type_name -> bcr.v1.PrepareClaimRequest
 	7,  // 6: bcr.v1.BatchPrepareClaimsResponse.responses:type_name -> bcr.v1.PrepareClaimResponse
-	18, // 7: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
-	19, // 8: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
-	18, // 9: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
-	19, // 10: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
-	0,  // 11: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
-	2,  // 12: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
-	4,  // 13: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
-	6,  // 14: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
-	8,  // 15: bcr.v1.SourceService.BatchPrepareClaims:input_type -> bcr.v1.BatchPrepareClaimsRequest
-	10, // 16: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
-	12, // 17: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
-	20, // 18: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
-	1,  // 19: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
-	3,  // 20: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
-	5,  // 21: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
-	7,  // 22: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
-	9,  // 23: bcr.v1.SourceService.BatchPrepareClaims:output_type -> bcr.v1.BatchPrepareClaimsResponse
-	11, // 24: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
-	13, // 25: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
-	21, // 26: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 7: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
+	21, // 8: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
+	10, // 9: bcr.v1.BatchProveEventsRequest.requests:type_name -> bcr.v1.ProveEventsRequest
+	11, // 10: bcr.v1.BatchProveEventsResponse.responses:type_name -> bcr.v1.ProveEventsResponse
+	20, // 11: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
+	21, // 12: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
+	0,  // 13: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
+	2,  // 14: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
+	4,  // 15: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
+	6,  // 16: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
+	8,  // 17: bcr.v1.SourceService.BatchPrepareClaims:input_type -> bcr.v1.BatchPrepareClaimsRequest
+	10, // 18: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
+	12, // 19: bcr.v1.SourceService.BatchProveEvents:input_type -> bcr.v1.BatchProveEventsRequest
+	14, // 20: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
+	22, // 21: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
+	1,  // 22: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
+	3,  // 23: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
+	5,  // 24: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
+	7,  // 25: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
+	9,  // 26: bcr.v1.SourceService.BatchPrepareClaims:output_type -> bcr.v1.BatchPrepareClaimsResponse
+	11, // 27: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
+	13, // 28: bcr.v1.SourceService.BatchProveEvents:output_type -> bcr.v1.BatchProveEventsResponse
+	15, // 29: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
+	23, // 30: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_source_proto_init() }
@@ -958,7 +1059,7 @@ func file_bcr_v1_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_source_proto_rawDesc), len(file_bcr_v1_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,9 @@ const (
 	// SourceServiceProveEventsProcedure is the fully-qualified name of the SourceService's ProveEvents
 	// RPC.
 	SourceServiceProveEventsProcedure = "/bcr.v1.SourceService/ProveEvents"
+	// SourceServiceBatchProveEventsProcedure is the fully-qualified name of the SourceService's
+	// BatchProveEvents RPC.
+	SourceServiceBatchProveEventsProcedure = "/bcr.v1.SourceService/BatchProveEvents"
 	// SourceServiceFindOmissionsProcedure is the fully-qualified name of the SourceService's
 	// FindOmissions RPC.
 	SourceServiceFindOmissionsProcedure = "/bcr.v1.SourceService/FindOmissions"
@@ -69,6 +72,8 @@ type SourceServiceClient interface {
 	BatchPrepareClaims(context.Context, *v1.BatchPrepareClaimsRequest) (*v1.BatchPrepareClaimsResponse, error)
 	// Proves a scope's events in one block against a checkpoint.
 	ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error)
+	// Is ProveEvents with latest_only for many claims, at a lower cost than one request for each.
+	BatchProveEvents(context.Context, *v1.BatchProveEventsRequest) (*v1.BatchProveEventsResponse, error)
 	// Proves the events of a scope that are not among the given positions.
 	FindOmissions(context.Context, *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error)
 	// Passes a replica's nonce to every attestor, and returns the confirmations that arrive in time.
@@ -122,6 +127,12 @@ func NewSourceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(sourceServiceMethods.ByName("ProveEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		batchProveEvents: connect.NewClient[v1.BatchProveEventsRequest, v1.BatchProveEventsResponse](
+			httpClient,
+			baseURL+SourceServiceBatchProveEventsProcedure,
+			connect.WithSchema(sourceServiceMethods.ByName("BatchProveEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		findOmissions: connect.NewClient[v1.FindOmissionsRequest, v1.FindOmissionsResponse](
 			httpClient,
 			baseURL+SourceServiceFindOmissionsProcedure,
@@ -145,6 +156,7 @@ type sourceServiceClient struct {
 	prepareClaim       *connect.Client[v1.PrepareClaimRequest, v1.PrepareClaimResponse]
 	batchPrepareClaims *connect.Client[v1.BatchPrepareClaimsRequest, v1.BatchPrepareClaimsResponse]
 	proveEvents        *connect.Client[v1.ProveEventsRequest, v1.ProveEventsResponse]
+	batchProveEvents   *connect.Client[v1.BatchProveEventsRequest, v1.BatchProveEventsResponse]
 	findOmissions      *connect.Client[v1.FindOmissionsRequest, v1.FindOmissionsResponse]
 	confirmHead        *connect.Client[v1.ConfirmHeadRequest, v1.ConfirmHeadResponse]
 }
@@ -203,6 +215,15 @@ func (c *sourceServiceClient) ProveEvents(ctx context.Context, req *v1.ProveEven
 	return nil, err
 }
 
+// BatchProveEvents calls bcr.v1.SourceService.BatchProveEvents.
+func (c *sourceServiceClient) BatchProveEvents(ctx context.Context, req *v1.BatchProveEventsRequest) (*v1.BatchProveEventsResponse, error) {
+	response, err := c.batchProveEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FindOmissions calls bcr.v1.SourceService.FindOmissions.
 func (c *sourceServiceClient) FindOmissions(ctx context.Context, req *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error) {
 	response, err := c.findOmissions.CallUnary(ctx, connect.NewRequest(req))
@@ -233,6 +254,8 @@ type SourceServiceHandler interface {
 	BatchPrepareClaims(context.Context, *v1.BatchPrepareClaimsRequest) (*v1.BatchPrepareClaimsResponse, error)
 	// Proves a scope's events in one block against a checkpoint.
 	ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error)
+	// Is ProveEvents with latest_only for many claims, at a lower cost than one request for each.
+	BatchProveEvents(context.Context, *v1.BatchProveEventsRequest) (*v1.BatchProveEventsResponse, error)
 	// Proves the events of a scope that are not among the given positions.
 	FindOmissions(context.Context, *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error)
 	// Passes a replica's nonce to every attestor, and returns the confirmations that arrive in time.
@@ -282,6 +305,12 @@ func NewSourceServiceHandler(svc SourceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(sourceServiceMethods.ByName("ProveEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	sourceServiceBatchProveEventsHandler := connect.NewUnaryHandlerSimple(
+		SourceServiceBatchProveEventsProcedure,
+		svc.BatchProveEvents,
+		connect.WithSchema(sourceServiceMethods.ByName("BatchProveEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	sourceServiceFindOmissionsHandler := connect.NewUnaryHandlerSimple(
 		SourceServiceFindOmissionsProcedure,
 		svc.FindOmissions,
@@ -308,6 +337,8 @@ func NewSourceServiceHandler(svc SourceServiceHandler, opts ...connect.HandlerOp
 			sourceServiceBatchPrepareClaimsHandler.ServeHTTP(w, r)
 		case SourceServiceProveEventsProcedure:
 			sourceServiceProveEventsHandler.ServeHTTP(w, r)
+		case SourceServiceBatchProveEventsProcedure:
+			sourceServiceBatchProveEventsHandler.ServeHTTP(w, r)
 		case SourceServiceFindOmissionsProcedure:
 			sourceServiceFindOmissionsHandler.ServeHTTP(w, r)
 		case SourceServiceConfirmHeadProcedure:
@@ -343,6 +374,10 @@ func (UnimplementedSourceServiceHandler) BatchPrepareClaims(context.Context, *v1
 
 func (UnimplementedSourceServiceHandler) ProveEvents(context.Context, *v1.ProveEventsRequest) (*v1.ProveEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.SourceService.ProveEvents is not implemented"))
+}
+
+func (UnimplementedSourceServiceHandler) BatchProveEvents(context.Context, *v1.BatchProveEventsRequest) (*v1.BatchProveEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.SourceService.BatchProveEvents is not implemented"))
 }
 
 func (UnimplementedSourceServiceHandler) FindOmissions(context.Context, *v1.FindOmissionsRequest) (*v1.FindOmissionsResponse, error) {
