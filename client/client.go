@@ -81,10 +81,11 @@ type Config struct {
 // most 4 ms. Each keeps its own result, timeout and retries.
 type Client struct {
 	bcrv1connect.RegistryServiceClient
-	config   Config
-	gateways *gatewaySet
-	replicas *replicaSet
-	uploads  uploadQueue
+	config         Config
+	gateways       *gatewaySet
+	replicas       *replicaSet
+	uploads        uploadQueue
+	sweepOpenDelay openDelay
 	// signing is the latest result of getSigningContext, or nil.
 	signing atomic.Pointer[signingContext]
 	// claimCount counts the calls of ClaimHistory and ClaimScope in progress.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,7 @@ import (
 const (
 	decisionsIdleTimeout = 5 * time.Second
 	sweepIdleTimeout     = time.Second
+	maxOpenDelay         = 15 * time.Second
 	// minStreamProbeDelay exceeds the heartbeat interval of the sweep and verdict streams.
 	minStreamProbeDelay = 400 * time.Millisecond
 )
@@ -72,6 +74,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 	}
 	// isMisconfigured describes the latest attempt at each URL.
 	isMisconfigured := make([]bool, len(client.replicas.urls))
+	openDelay := client.getOpenDelay(request)
 	for isStarting := true; ; {
 		var handleErr error
 		openTime, isOpened := time.Now(), false
@@ -83,7 +86,8 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		}
 		sent := client.replicas.binder.current.Load()
 		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
-		streamErr := readStream(streamCtx, open, request, idleTimeout+uploadTime, idleTimeout, func(response *Response) bool {
+		streamErr := readStream(streamCtx, open, request, idleTimeout+uploadTime+openDelay.getDuration(), idleTimeout, func(response *Response) bool {
+			openDelay.recordWait(!isOpened, openTime)
 			client.replicas.silence.recordData(target.index)
 			isOpened, isStarting = true, false
 			if endUpload(); isProgress(response) || time.Since(openTime) > client.config.RetryTimeout {
@@ -96,6 +100,7 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 		cancelStream()
 		endUpload()
 		hasTimedOut := !isOpened && time.Since(openTime) >= idleTimeout
+		openDelay.recordWait(hasTimedOut, openTime)
 		if errors.Is(handleErr, errStreamComplete) {
 			return nil
 		}
@@ -122,6 +127,32 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 			}
 			stalledTime, waitStart, uploadTime = stalledTime+queuedTime, time.Now(), upload.GetMaxDuration(int64(proto.Size(shard)))
 		}
+	}
+}
+
+// openDelay is the duration of the latest wait for a stream's first response, which extends the timeout of the next one. In a process
+// that lacks CPU time, attempts with a fixed timeout would themselves keep causing the delay. Probes still detect a silent replica
+// early. A nil *openDelay stays 0.
+type openDelay struct{ duration atomic.Int64 }
+
+// getOpenDelay returns nil except for the sweep feed, which has the shortest timeout and no queue of attempts.
+func (c *Client) getOpenDelay(request any) *openDelay {
+	if _, isSweep := request.(*bcrv1.StreamSweepRequest); isSweep {
+		return &c.sweepOpenDelay
+	}
+	return nil
+}
+
+func (d *openDelay) getDuration() time.Duration {
+	if d == nil {
+		return 0
+	}
+	return time.Duration(d.duration.Load())
+}
+
+func (d *openDelay) recordWait(hasEnded bool, openTime time.Time) {
+	if d != nil && hasEnded {
+		d.duration.Store(int64(min(time.Since(openTime), maxOpenDelay)))
 	}
 }
 

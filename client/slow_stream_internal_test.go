@@ -49,13 +49,12 @@ func followDelayedSweep(t *testing.T, delay time.Duration) (hasMessage bool, req
 	return hasMessage, requestCount
 }
 
-// Expected to fail: the timeout of a stream's first message grows, or its attempts become rare. In a process that lacks CPU
-// time, the attempts themselves cause the delay.
-func TestKnownIssueSlowProcessReopensSweepFeedWithoutEnd(t *testing.T) {
+// In a process that lacks CPU time, the attempts themselves cause the delay.
+func TestSlowProcessOpensTheSweepFeedInFewAttempts(t *testing.T) {
 	defer racedetector.LimitProcessors()()
-	hasMessage, _ := followDelayedSweep(t, sweepIdleTimeout*9/10)
-	require.True(t, hasMessage)
-	hasMessage, requestCount := followDelayedSweep(t, sweepIdleTimeout*11/10)
-	require.False(t, hasMessage)
-	require.Greater(t, requestCount, int64(40))
+	for _, delay := range []time.Duration{sweepIdleTimeout * 9 / 10, sweepIdleTimeout * 11 / 10, 5 * sweepIdleTimeout} {
+		hasMessage, requestCount := followDelayedSweep(t, delay)
+		require.True(t, hasMessage, "delay %v", delay)
+		require.LessOrEqual(t, requestCount, int64(1+delay/sweepIdleTimeout))
+	}
 }

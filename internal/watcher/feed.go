@@ -15,9 +15,12 @@ var errPageComplete = errors.New("the page is complete")
 // followFeed sends the sweeper's claims from start to messages. It skips settled claims that precede every open one.
 func (s *sweeper) followFeed(ctx context.Context, start cursor, messages chan<- feedMessage) error {
 	filters := filterTable{}
-	for {
-		err := s.checkRegistryID(ctx)
-		if err == nil {
+	for isIdentified := false; ; {
+		var err error
+		if !isIdentified { // The client names the registry in every later request.
+			err = s.checkRegistryID(ctx)
+		}
+		if isIdentified = err == nil; isIdentified {
 			request := &bcrv1.StreamSweepRequest{
 				RegistryEpoch: start.RegistryEpoch, FromSequence: start.OpenSequence, SeriesOnly: s.isSeries, SkipSettled: true,
 			}
