@@ -190,7 +190,6 @@ func (s *state) finishApply(work *batch) {
 	previous := s.applied
 	s.applied, s.hasBacklog = work.entries[len(work.entries)-1].id, work.hasBacklog
 	s.membership = work.membership
-	s.core.pacer.appliedEntries.addValue(s.core.environment.Now(), float64(len(work.entries)))
 	for _, entry := range work.entries {
 		if entry.payload.GetOriginId() == s.core.config.ID {
 			s.core.proposals.resolveProposal(s.core.proposals.byID[entry.payload.GetProposalId()], entry.result, nil)

@@ -175,6 +175,7 @@ func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) 
 // releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next
 // Raft message. One that still copies its log tells every voter, because the leader's slack depends on its rate.
 func (c *Core) releaseBackpressure(appliedBytes uint64) {
+	c.pacer.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))
 	switch {
 	case c.leadership != nil:
 		c.leadership.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))

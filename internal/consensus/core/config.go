@@ -71,6 +71,8 @@ type Limits struct {
 	LagBytes uint64
 	// BatchBytes bounds one append message and one call of Apply.
 	BatchBytes uint64
+	// BusyBytesPerSecond is the rate of the log above which the intervals between batches grow.
+	BusyBytesPerSecond uint64
 	// SyncIntervalBytes is the amount of log after which the state is made durable. A restart replays this much.
 	SyncIntervalBytes uint64
 	// RetainedBytes is the amount of log kept for lagging replicas.

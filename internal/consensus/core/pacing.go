@@ -17,29 +17,27 @@ const (
 	readIndexInterval = time.Millisecond
 )
 
-// Near a replica's capacity, larger batches save more time in its run queues than they add. Between these rates of applied
-// entries a second, the intervals grow to maxIntervalScale times their size.
+// Under load, larger batches save more time in the run queues than they add. The intervals grow with the rate of the applied log
+// above Limits.BusyBytesPerSecond, up to maxIntervalScale times their size. See journal/path-pacing.md.
 const (
-	minBusyRate, maxBusyRate = 8_000, 12_000
-	maxIntervalScale         = 3
-	applyRatePeriod          = 500 * time.Millisecond
+	maxIntervalScale = 3
+	applyRatePeriod  = 500 * time.Millisecond
 )
 
 // pacer decides when batches are due.
 type pacer struct {
 	config *Config
-	// appliedEntries counts the entries of the last applyRatePeriod.
-	appliedEntries decayingSum
-	flushDelay     time.Duration // the result of the current Flush
+	// appliedBytes is the log of the last applyRatePeriod. An entry can hold one claim or a thousand.
+	appliedBytes decayingSum
+	flushDelay   time.Duration // the result of the current Flush
 	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
 	lastAcknowledgement acknowledgement
 }
 
 // scaleInterval returns the value of interval at the current load.
 func (p *pacer) scaleInterval(interval time.Duration) time.Duration {
-	rate := p.appliedEntries.getSum(p.config.Environment.Now()) / applyRatePeriod.Seconds()
-	busyShare := min(max(rate-minBusyRate, 0)/(maxBusyRate-minBusyRate), 1)
-	return interval + time.Duration(float64(interval)*busyShare*(maxIntervalScale-1))
+	rate := p.appliedBytes.getSum(p.config.Environment.Now()) / applyRatePeriod.Seconds()
+	return time.Duration(float64(interval) * min(max(rate/float64(p.config.Limits.BusyBytesPerSecond), 1), maxIntervalScale))
 }
 
 // repeatedAppendInterval spaces the appends that tell a follower nothing new. Raft sends one after every heartbeat

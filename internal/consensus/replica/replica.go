@@ -38,15 +38,16 @@ const (
 )
 
 var limits = core.Limits{
-	PendingBytes:      16 << 20,
-	UnappliedBytes:    32 << 20,
-	ApplyBacklogBytes: 512 << 10,
-	LagBytes:          8 << 20,
-	BatchBytes:        1 << 20,
-	SyncIntervalBytes: 32 << 20,
-	RetainedBytes:     96 << 20,
-	MaxRetainedBytes:  1 << 30,
-	SegmentBytes:      16 << 20,
+	PendingBytes:       16 << 20,
+	UnappliedBytes:     32 << 20,
+	ApplyBacklogBytes:  512 << 10,
+	LagBytes:           8 << 20,
+	BatchBytes:         1 << 20,
+	BusyBytesPerSecond: 1 << 20,
+	SyncIntervalBytes:  32 << 20,
+	RetainedBytes:      96 << 20,
+	MaxRetainedBytes:   1 << 30,
+	SegmentBytes:       16 << 20,
 }
 
 type (

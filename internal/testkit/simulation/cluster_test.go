@@ -25,15 +25,16 @@ var traceEvents = flag.Bool("trace-events", false, "print the faults and the log
 
 // smallLimits makes compaction, snapshots and backpressure occur within seconds.
 var smallLimits = core.Limits{
-	PendingBytes:      8 << 10,
-	UnappliedBytes:    4 << 10,
-	ApplyBacklogBytes: 2 << 10,
-	LagBytes:          8 << 10,
-	BatchBytes:        1 << 10,
-	SyncIntervalBytes: 12 << 10,
-	RetainedBytes:     8 << 10,
-	MaxRetainedBytes:  32 << 10,
-	SegmentBytes:      2 << 10,
+	PendingBytes:       8 << 10,
+	UnappliedBytes:     4 << 10,
+	ApplyBacklogBytes:  2 << 10,
+	LagBytes:           8 << 10,
+	BatchBytes:         1 << 10,
+	BusyBytesPerSecond: 1 << 20,
+	SyncIntervalBytes:  12 << 10,
+	RetainedBytes:      8 << 10,
+	MaxRetainedBytes:   32 << 10,
+	SegmentBytes:       2 << 10,
 }
 
 type cluster struct {
