@@ -45,7 +45,7 @@ func (s *scheduler) acquireWorkers(ctx context.Context, owner principal, address
 	return s.acquireInQueue(ctx, workerCount, owner.name, address)
 }
 
-// acquireInQueue is acquireWorkers for a waiter at path in the fairQueue. All waiters of s must have paths of one length.
+// acquireInQueue is acquireWorkers for a waiter at path in the fairQueue. It precedes the waiters at every longer path with that prefix.
 func (s *scheduler) acquireInQueue(ctx context.Context, workerCount int, path ...string) error {
 	if ctx.Err() != nil {
 		return errCallerLeft
@@ -119,7 +119,7 @@ func (p pacer) waitForTokens(ctx context.Context, address, procedure string, tok
 	return p.tokens.WaitN(ctx, min(tokenCount, p.tokens.Burst()))
 }
 
-// fairQueue is a tree of queues. A leaf is first in, first out; an inner node is round-robin between its children, none
+// fairQueue is a tree of queues. A node serves its own waiters first in, first out, and then its children round-robin, none
 // of which is empty.
 type fairQueue struct {
 	key        string
@@ -130,7 +130,7 @@ type fairQueue struct {
 
 func (q *fairQueue) isEmpty() bool { return len(q.waiters) == 0 && len(q.childOrder) == 0 }
 
-// pushWaiter appends queued to the leaf at path.
+// pushWaiter appends queued to the node at path.
 func (q *fairQueue) pushWaiter(queued *waiter, path ...string) {
 	if len(path) == 0 {
 		q.waiters = append(q.waiters, queued)

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"context"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,6 +74,41 @@ func TestLongTaskSharesItsWorkerAndEndsWithItsCaller(t *testing.T) {
 		require.ErrorIs(t, <-ended, errCallerLeft)
 		require.LessOrEqual(t, time.Since(startTime), 2*timeSlice)
 		require.Equal(t, 1, gate.workers[controlWorkers].idleCount)
+	})
+}
+
+func TestLargeTaskPrecedesOnlyTheSmallTasksOfItsOwnHost(t *testing.T) {
+	const sliceCount, connectionCount = 10, 100
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var otherTaskCount atomic.Int64
+		for index := range connectionCount + 1 {
+			host := map[bool]string{true: "own", false: "other"}[index < connectionCount]
+			connectionCtx := newHandlerContext(ctx, gate, principal{name: host})
+			getExchange(connectionCtx).address = strconv.Itoa(index)
+			go func() {
+				for RunTask(connectionCtx, func() error { time.Sleep(timeSlice); return nil }) == nil {
+					if host == "other" {
+						otherTaskCount.Add(1)
+					}
+				}
+			}()
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		require.NoError(t, RunLargeTask(newHandlerContext(ctx, gate, principal{name: "own"}), func(yield func() error, _ Suspender) (err error) {
+			for i := 0; i < sliceCount && err == nil; i++ {
+				time.Sleep(timeSlice)
+				err = yield()
+			}
+			return err
+		}))
+		require.LessOrEqual(t, time.Since(startTime), 4*(sliceCount+1)*timeSlice)
+		require.GreaterOrEqual(t, otherTaskCount.Load(), int64(sliceCount/2))
+		cancel()
+		time.Sleep(timeSlice)
 	})
 }
 
