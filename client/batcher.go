@@ -11,10 +11,11 @@ import (
 
 // The measurements are in journal/multiplexing.md and journal/client-cpu.md.
 const (
-	// A batch is sent once it has 1/targetRequestCount of its batcher's calls in progress, or after maxBatchDelay. So that many
+	// A batch is sent once it has 1/targetRequestCount of its batcher's calls in progress, or after its delay. So that many
 	// concurrent calls are never delayed, and more wait for a fraction of their latency.
 	targetRequestCount = 3
-	maxBatchDelay      = 4 * time.Millisecond
+	// The delay is delayPerCall for each call that the batch should have, within these bounds. See journal/path-pacing.md.
+	minBatchDelay, maxBatchDelay, delayPerCall = 4 * time.Millisecond, 12 * time.Millisecond, 250 * time.Microsecond
 	// A batch of the calls of claims also needs one call for each claimsPerBatchedCall of their client's claims in progress. Most of
 	// those wait for their commit, so few of the short reads before it overlap.
 	claimsPerBatchedCall = 16
@@ -82,7 +83,7 @@ func (b *batcher[Request, Result]) joinBatch(ctx context.Context, request Reques
 	if !isFirst {
 		return joined, results
 	}
-	if b.waitForCalls(joined); len(joined.requests) == 1 {
+	if b.waitForCalls(joined, targetSize); len(joined.requests) == 1 {
 		return nil, nil
 	}
 	go func() {
@@ -116,10 +117,10 @@ func (b *batcher[Request, Result]) appendCall(
 }
 
 // waitForCalls returns once joined is no longer open.
-func (b *batcher[Request, Result]) waitForCalls(joined *batch[Request, Result]) {
+func (b *batcher[Request, Result]) waitForCalls(joined *batch[Request, Result], targetSize int) {
 	select {
 	case <-joined.closed:
-	case <-time.After(maxBatchDelay):
+	case <-time.After(min(max(time.Duration(targetSize)*delayPerCall, minBatchDelay), maxBatchDelay)):
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.open.CompareAndSwap(joined, nil)

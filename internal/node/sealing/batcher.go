@@ -9,16 +9,19 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
+// Each batch costs every replica calls and fsyncs, whatever its size. So the interval between batches is 1/targetBatchCount of
+// their latency, within these bounds, and a loaded cluster gets fewer and larger ones. See journal/path-pacing.md.
 const (
-	batchInterval = 4 * time.Millisecond
-	// busyInterval follows a batch of at least busyCount candidates. Each batch costs every replica calls and fsyncs: see journal/packs.md.
-	busyInterval, busyCount = 12 * time.Millisecond, 8
+	minBatchInterval, maxBatchInterval = 4 * time.Millisecond, 32 * time.Millisecond
+	targetBatchCount                   = 3
+	// latencySampleCount is about the number of batches over which their latency is averaged.
+	latencySampleCount = 8
 )
 
 // Batcher groups the candidates of all requests. It sends one batch in each interval, so a lone candidate does not wait, and a further
 // one whenever it has what one pack and one command can hold. It is safe for concurrent use.
 type Batcher[Item any] struct {
-	// Send runs on a goroutine of its own.
+	// Send runs on a goroutine of its own, and returns once the batch has its outcomes.
 	Send func([]Item)
 	// GetMinInterval, unless it is nil, can lengthen the next interval.
 	GetMinInterval func() time.Duration
@@ -28,7 +31,7 @@ type Batcher[Item any] struct {
 	openBytes    int
 	isScheduled  bool
 	lastSendTime time.Time
-	lastCount    int
+	meanLatency  time.Duration
 }
 
 // Add queues the item of candidate.
@@ -54,10 +57,7 @@ func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
 
 // getInterval requires b.mutex.
 func (b *Batcher[Item]) getInterval() time.Duration {
-	interval := batchInterval
-	if b.lastCount >= busyCount {
-		interval = busyInterval
-	}
+	interval := min(max(b.meanLatency/targetBatchCount, minBatchInterval), maxBatchInterval)
 	if b.GetMinInterval != nil {
 		return max(interval, b.GetMinInterval())
 	}
@@ -67,7 +67,17 @@ func (b *Batcher[Item]) getInterval() time.Duration {
 // sendOpenBatch requires b.mutex.
 func (b *Batcher[Item]) sendOpenBatch() {
 	if len(b.open) > 0 {
-		go b.Send(b.open)
-		b.open, b.openBytes, b.lastSendTime, b.lastCount = nil, 0, time.Now(), len(b.open)
+		go b.sendBatch(b.open)
+		b.open, b.openBytes, b.lastSendTime = make([]Item, 0, len(b.open)), 0, time.Now()
 	}
+}
+
+func (b *Batcher[Item]) sendBatch(items []Item) {
+	startTime := time.Now()
+	b.Send(items)
+	// The bound keeps one batch that outlasted an election from slowing the next ones.
+	latency := min(time.Since(startTime), targetBatchCount*maxBatchInterval)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.meanLatency += (latency - b.meanLatency) / latencySampleCount
 }

@@ -183,21 +183,3 @@ func TestSeriesWaitsForNoBatch(t *testing.T) {
 		require.Equal(t, []packstore.Priority{packstore.PriorityClaim, packstore.PrioritySeries}, fake.priorities)
 	})
 }
-
-func TestOnlyABusyBatcherWaitsLonger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		sent := make(chan []int)
-		batcher := &Batcher[int]{Send: func(batch []int) { sent <- batch }}
-		for _, step := range []struct {
-			count    int
-			expected time.Duration
-		}{{1, 0}, {busyCount - 1, batchInterval}, {busyCount, batchInterval}, {1, busyInterval}, {1, batchInterval}} {
-			startTime := time.Now()
-			for range step.count {
-				batcher.Add(0, createCandidate(0, 0))
-			}
-			require.Len(t, <-sent, step.count)
-			require.Equal(t, step.expected, time.Since(startTime))
-		}
-	})
-}
