@@ -46,7 +46,7 @@ func NewClaimHandler(
 	service := claimService{verifier: verifier, metrics: newMetrics(registerer)}
 	gate := admission.NewGate(admission.Config{
 		UploadMemoryBytes: uploadMemoryBytes, Metrics: registerer, SplitBody: splitBody, Middleware: middleware,
-		CountRefusal: func(_, procedure string, refusal error) { service.metrics.countRequest(procedure, refusal) },
+		CountRefusal: func(_, procedure string, refusal error) { service.metrics.countFailure(procedure, refusal) },
 		CheckRequest: func(request *http.Request) error {
 			if path := request.URL.Path; path != bcrv1connect.RegistryServiceSubmitClaimProcedure && path != bcrv1connect.RegistryServiceMultiplexProcedure {
 				return errOnlyClaims

@@ -43,20 +43,23 @@ func (m *metrics) observeUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		start, procedure := time.Now(), request.Spec().Procedure
 		response, err := next(ctx, request)
-		m.observeDuration(procedure, start)
-		m.countRequest(procedure, err)
+		m.newCallRecorder(procedure)(start, err)
 		return response, err
 	}
 }
 
-func (m *metrics) observeDuration(procedure string, start time.Time) {
-	m.durations.WithLabelValues(path.Base(procedure)).Observe(time.Since(start).Seconds())
+// newCallRecorder returns a function that counts and times a call of procedure. It looks up the labels once for all successful ones.
+func (m *metrics) newCallRecorder(procedure string) func(start time.Time, err error) {
+	durations, successes := m.durations.WithLabelValues(path.Base(procedure)), m.requests.WithLabelValues(path.Base(procedure), "OK")
+	return func(start time.Time, err error) {
+		if durations.Observe(time.Since(start).Seconds()); err == nil {
+			successes.Inc()
+		} else {
+			m.countFailure(procedure, err)
+		}
+	}
 }
 
-func (m *metrics) countRequest(procedure string, err error) {
-	result := "OK"
-	if err != nil {
-		result = strings.TrimPrefix(apierror.From(err).Reason.String(), "REASON_")
-	}
-	m.requests.WithLabelValues(path.Base(procedure), result).Inc()
+func (m *metrics) countFailure(procedure string, err error) {
+	m.requests.WithLabelValues(path.Base(procedure), strings.TrimPrefix(apierror.From(err).Reason.String(), "REASON_")).Inc()
 }

@@ -15,21 +15,23 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-func scheduleResults(delays ...time.Duration) <-chan *bcrv1.CallResult {
-	results := make(chan *bcrv1.CallResult, len(delays))
+// sendAfterDelays adds one result after each delay, like a handler, and returns the error of the last flush.
+func sendAfterDelays(send func(*bcrv1.MultiplexResponse) error, delays ...time.Duration) error {
+	results := &resultSender{send: send}
 	for _, delay := range delays {
-		time.AfterFunc(delay, func() { results <- &bcrv1.CallResult{} })
+		time.Sleep(delay)
+		results.addResult(&bcrv1.CallResult{})
 	}
-	return results
+	return results.flushResults()
 }
 
 func TestSlowCallDoesNotDelayOtherResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, resultCounts := time.Now(), map[time.Duration]int{}
-		require.NoError(t, sendResults(scheduleResults(0, time.Millisecond, time.Second), 3, func(response *bcrv1.MultiplexResponse) error {
+		require.NoError(t, sendAfterDelays(func(response *bcrv1.MultiplexResponse) error {
 			resultCounts[time.Since(startTime)] = len(response.GetResults())
 			return nil
-		}))
+		}, 0, time.Millisecond, time.Second-time.Millisecond))
 		require.Equal(t, map[time.Duration]int{maxResultDelay: 2, time.Second: 1}, resultCounts)
 	})
 }
@@ -37,7 +39,7 @@ func TestSlowCallDoesNotDelayOtherResults(t *testing.T) {
 func TestFailedStreamWaitsForItsCallsAndIsNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		err := sendResults(scheduleResults(0, time.Second), 2, func(*bcrv1.MultiplexResponse) error { return io.ErrClosedPipe })
+		err := sendAfterDelays(func(*bcrv1.MultiplexResponse) error { return io.ErrClosedPipe }, 0, time.Second)
 		require.Equal(t, apierror.OutcomeUnknown, apierror.ReasonOf(err))
 		require.Equal(t, time.Second, time.Since(startTime))
 	})

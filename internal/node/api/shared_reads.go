@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -101,7 +102,7 @@ func (s *readService) serveSharedCalls(ctx context.Context, calls []sharedCall, 
 	}
 }
 
-// evaluateCalls responds to calls on one goroutine, until one takes maxResultDelay. The later ones then run concurrently. As for
+// evaluateCalls responds to calls on one goroutine, for at most maxResultDelay. The later ones then run concurrently. As for
 // a unary call, the wait for other evaluations does not count against max_lag.
 func evaluateCalls(calls []sharedCall, view *registry.View, now time.Time) {
 	evaluateCall := func(call sharedCall) {
@@ -112,19 +113,21 @@ func evaluateCalls(calls []sharedCall, view *registry.View, now time.Time) {
 		})
 		call.respond(response, err)
 	}
+	// The timer takes over the calls that have not started.
+	var startedCount atomic.Int64
 	finished := make(chan struct{})
-	for i, call := range calls {
-		timer := time.AfterFunc(maxResultDelay, func() {
-			defer close(finished)
-			var tasks sync.WaitGroup
-			for _, later := range calls[i+1:] {
-				tasks.Go(func() { evaluateCall(later) })
-			}
-			tasks.Wait()
-		})
-		if evaluateCall(call); !timer.Stop() {
-			<-finished
-			return
+	timer := time.AfterFunc(maxResultDelay, func() {
+		defer close(finished)
+		var tasks sync.WaitGroup
+		for _, later := range calls[min(int(startedCount.Swap(int64(len(calls)))), len(calls)):] {
+			tasks.Go(func() { evaluateCall(later) })
 		}
+		tasks.Wait()
+	})
+	for index := startedCount.Add(1) - 1; index < int64(len(calls)); index = startedCount.Add(1) - 1 {
+		evaluateCall(calls[index])
+	}
+	if !timer.Stop() {
+		<-finished
 	}
 }
