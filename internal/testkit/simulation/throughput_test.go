@@ -74,8 +74,12 @@ func getEntryDelay(claimsPerSecond int) time.Duration {
 }
 
 func startScaledCluster(t *testing.T, getLatency func(direction) time.Duration, capacity int) *cluster {
+	return startScaledReplicas(t, 5, getLatency, capacity)
+}
+
+func startScaledReplicas(t *testing.T, replicaCount int, getLatency func(direction) time.Duration, capacity int) *cluster {
 	t.Parallel()
-	c := newCluster(t, *firstSeed, 5)
+	c := newCluster(t, *firstSeed, replicaCount)
 	c.limits, c.getLatency, c.entryApplyDelay = divideLimits(throughputScale), getLatency, getEntryDelay(capacity)
 	c.startHosts()
 	return c
@@ -156,6 +160,22 @@ func TestPacingFollowsAFastApply(t *testing.T) {
 	meter := c.startLoadMeter(100_000)
 	c.runFor(1500 * time.Millisecond)
 	meter.requireLoad(500*time.Millisecond, loadResult{claimsPerSecond: 95_000, p99Latency: time.Second}, c.hosts)
+}
+
+// A claim has about 1 kB on the wire, so the leader's link allows about 80,000 a second with five replicas, and 55,000 with seven.
+func TestOnlyTheLeadersLinkLimitsTheLog(t *testing.T) {
+	for replicaCount, expectedRate := range map[int]float64{5: 77_000, 7: 51_000} {
+		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
+			c := startScaledReplicas(t, replicaCount, func(direction) time.Duration { return time.Millisecond }, 150_000)
+			c.logWriteDelay = 5 * time.Millisecond
+			for _, limited := range c.hosts {
+				limited.sendBytesPerSecond = 350e6 / throughputScale
+			}
+			meter := c.startLoadMeter(100_000)
+			c.runFor(1500 * time.Millisecond)
+			meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: expectedRate, p99Latency: 3 * time.Second}, c.hosts)
+		})
+	}
 }
 
 func TestNewLeaderContinuesAtTheRateOfTheLast(t *testing.T) {
