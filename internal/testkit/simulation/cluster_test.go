@@ -30,7 +30,7 @@ var smallLimits = core.Limits{
 	ApplyBacklogBytes:  2 << 10,
 	LagBytes:           8 << 10,
 	BatchBytes:         1 << 10,
-	BusyBytesPerSecond: 1 << 20,
+	BusyBytesPerSecond: 4 << 20,
 	SyncIntervalBytes:  12 << 10,
 	RetainedBytes:      8 << 10,
 	MaxRetainedBytes:   32 << 10,

@@ -82,7 +82,7 @@ func divideLimits(scale uint64) core.Limits {
 	return core.Limits{
 		PendingBytes: 16 << 20 / scale, UnappliedBytes: 32 << 20 / scale, LagBytes: 8 << 20 / scale, ApplyBacklogBytes: 512 << 10 / scale,
 		BatchBytes: 1 << 20 / scale, SyncIntervalBytes: 32 << 20 / scale, RetainedBytes: 96 << 20 / scale,
-		MaxRetainedBytes: 1 << 30 / scale, SegmentBytes: int(16 << 20 / scale), BusyBytesPerSecond: 1 << 20 / scale,
+		MaxRetainedBytes: 1 << 30 / scale, SegmentBytes: int(16 << 20 / scale), BusyBytesPerSecond: 4 << 20 / scale,
 	}
 }
 
