@@ -3,6 +3,7 @@ package certificate
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -17,11 +18,14 @@ const leafWordCount = 5
 
 // HashLeaf returns the leaf of v in a book. It is hashed twice, so that no inner node is a leaf.
 func (v Verdict) HashLeaf() common.Hash {
-	encoded := make([]byte, 0, leafWordCount*common.HashLength)
+	return crypto.Keccak256Hash(crypto.Keccak256(v.appendLeafWords(nil)))
+}
+
+func (v Verdict) appendLeafWords(dst []byte) []byte {
 	for _, word := range v.appendWords(make([]common.Hash, 0, leafWordCount)) {
-		encoded = append(encoded, word[:]...)
+		dst = append(dst, word[:]...)
 	}
-	return crypto.Keccak256Hash(crypto.Keccak256(encoded))
+	return dst
 }
 
 // Tree is a Merkle tree in the layout of OpenZeppelin's StandardMerkleTree with sortLeaves false.
@@ -32,21 +36,24 @@ type Tree struct {
 
 // NewBookTree returns the tree of at least one verdict.
 func NewBookTree(verdicts []Verdict) Tree {
-	return buildTree(len(verdicts), func(index int) common.Hash { return verdicts[index].HashLeaf() })
+	return buildTree(len(verdicts), func(leaves []common.Hash) {
+		hashMessages(leaves, func(dst []byte, index int) []byte { return verdicts[index].appendLeafWords(dst) })
+		hashMessages(leaves, func(dst []byte, index int) []byte { return append(dst, leaves[index][:]...) })
+	})
 }
 
 // MergeRoots returns the root of the tree whose leaves are roots, which must not be empty.
 func MergeRoots(roots []common.Hash) common.Hash {
-	return buildTree(len(roots), func(index int) common.Hash { return roots[index] }).Root()
+	return buildTree(len(roots), func(leaves []common.Hash) { copy(leaves, roots) }).Root()
 }
 
-func buildTree(leafCount int, getLeaf func(index int) common.Hash) Tree {
+func buildTree(leafCount int, fillLeaves func([]common.Hash)) Tree {
 	nodes := make([]common.Hash, 2*leafCount)
-	for i := range leafCount {
-		nodes[len(nodes)-1-i] = getLeaf(i)
-	}
-	for i := leafCount - 1; i > 0; i-- {
-		nodes[i] = hashPair(nodes[2*i], nodes[2*i+1])
+	fillLeaves(nodes[leafCount:])
+	slices.Reverse(nodes[leafCount:])
+	for end := leafCount; end > 1; end = (end + 1) / 2 {
+		first := (end + 1) / 2 // The children of the nodes from first on are from end on.
+		hashMessages(nodes[first:end], func(dst []byte, index int) []byte { return appendPair(dst, &nodes[2*(first+index)], &nodes[2*(first+index)+1]) })
 	}
 	return Tree{nodes}
 }
@@ -81,16 +88,17 @@ func ListSubtrees(leafCount, maxLeafCount int) [][]int {
 
 func computeProofRoot(node common.Hash, proof []common.Hash) common.Hash {
 	for _, sibling := range proof {
-		node = hashPair(node, sibling)
+		node = crypto.Keccak256Hash(appendPair(nil, &node, &sibling))
 	}
 	return node
 }
 
-func hashPair(left, right common.Hash) common.Hash {
-	if left.Cmp(right) > 0 {
+// appendPair appends the children of an inner node in ascending order.
+func appendPair(dst []byte, left, right *common.Hash) []byte {
+	if left.Cmp(*right) > 0 {
 		left, right = right, left
 	}
-	return crypto.Keccak256Hash(left[:], right[:])
+	return append(append(dst, left[:]...), right[:]...)
 }
 
 // ExtractWallet returns the certificate of wallet from c, which is that of the book verdicts or already that of wallet.

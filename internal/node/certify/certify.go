@@ -5,27 +5,19 @@
 package certify
 
 import (
-	"cmp"
 	"context"
 	"crypto/ecdsa"
-	"errors"
-	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
-	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -74,6 +66,7 @@ type Config struct {
 type Certifier struct {
 	config     Config
 	genesisSet common.Hash
+	ranking    signerRanking
 }
 
 // New returns a Certifier that answers its peers once config.Transport starts.
@@ -121,76 +114,4 @@ func (c *Certifier) signDigest(ctx context.Context, digest common.Hash) ([]byte,
 		signature, err := eip712.Sign(digest, c.config.Key)
 		return signature[:], err
 	})
-}
-
-type reply struct {
-	replicaID uint64
-	payload   []byte
-	err       error
-}
-
-// callSigners sends request to each of signers at once, and returns a channel that gets one reply from each. getOwnReply
-// answers for this replica. The calls end with ctx.
-func (c *Certifier) callSigners(ctx context.Context, signers genesis.Signers, method string, request []byte, getOwnReply func() ([]byte, error)) <-chan reply {
-	lane := lanes.Forward
-	if len(request) > maxForwardBytes {
-		lane = lanes.Body
-	}
-	replies := make(chan reply, len(signers))
-	for id := range signers {
-		go func() {
-			result := reply{replicaID: id}
-			if id == c.config.Transport.ID() {
-				result.payload, result.err = getOwnReply()
-			} else {
-				result.payload, result.err = c.config.Transport.Call(ctx, id, lane, method, request)
-			}
-			replies <- result
-		}()
-	}
-	return replies
-}
-
-// collectSignatures returns the signatures of a majority of current's signers over digest, which this replica has checked.
-func (c *Certifier) collectSignatures(ctx context.Context, current *statement, method string, proposal proto.Message, digest common.Hash) ([]claim.Signature, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	request, err := admission.RunOnWorker(ctx, func() ([]byte, error) { return proto.Marshal(proposal) })
-	if err != nil {
-		return nil, err
-	}
-	callCtx, cancelCalls := c.config.Replica.CancelOnRefusal(ctx)
-	defer cancelCalls()
-	replies := c.callSigners(callCtx, current.signers, method, request, func() ([]byte, error) { return c.signDigest(ctx, digest) })
-	collected, threshold := map[common.Address]claim.Signature{}, current.SignerSet.Threshold()
-	for refusals := []error(nil); len(collected) < threshold; {
-		if len(current.signers)-len(refusals) < threshold {
-			return nil, apierror.New(apierror.Unavailable, "fewer than %d of %d signers signed: %v", threshold, len(current.signers), errors.Join(refusals...))
-		}
-		next := <-replies
-		signer := current.signers[next.replicaID]
-		if next.err == nil {
-			next.err = admission.RunTask(ctx, func() error { return checkSignature(next.payload, digest, signer) })
-		}
-		if next.err != nil {
-			refusals = append(refusals, fmt.Errorf("replica %d: %w", next.replicaID, next.err))
-		} else {
-			collected[signer] = claim.Signature(next.payload)
-		}
-	}
-	var signatures []claim.Signature
-	for _, signer := range slices.SortedFunc(maps.Keys(collected), common.Address.Cmp) {
-		signatures = append(signatures, collected[signer])
-	}
-	return signatures, nil
-}
-
-func checkSignature(payload []byte, digest common.Hash, signer common.Address) error {
-	if len(payload) != crypto.SignatureLength {
-		return fmt.Errorf("the signature has %d bytes", len(payload))
-	}
-	if recovered, err := eip712.RecoverSigner(digest, claim.Signature(payload)); recovered != signer {
-		return cmp.Or(err, fmt.Errorf("it has another epoch or signer set, or its signer.key is not that of %s", signer))
-	}
-	return nil
 }

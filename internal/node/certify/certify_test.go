@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/certify/certifypb"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -35,6 +37,8 @@ type fixedReplica struct {
 	losesQuorum bool
 	// headTimestamp, unless 0, makes the verdict unknown under a policy that requires a later one.
 	headTimestamp uint64
+	// readCount may be nil.
+	readCount *atomic.Int32
 }
 
 func (r fixedReplica) CancelOnRefusal(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -46,6 +50,9 @@ func (r fixedReplica) CancelOnRefusal(ctx context.Context) (context.Context, con
 }
 
 func (r fixedReplica) ReadVerdicts(ctx context.Context, required *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error) {
+	if r.readCount != nil {
+		r.readCount.Add(1)
+	}
 	if r.kind == cutOff {
 		<-ctx.Done()
 		return nil, context.DeadlineExceeded
@@ -58,6 +65,11 @@ func (r fixedReplica) ReadVerdicts(ctx context.Context, required *verdict.Policy
 
 // certifyWithReads has the first of len(kinds) signers propose its verdict.
 func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
+	return startSigners(t, fixedReplica{losesQuorum: slices.Contains(kinds, cutOff)}, kinds...)(SingleVerdict)
+}
+
+// startSigners starts a copy of replica for each of kinds. It returns a function with which the first proposes its verdict.
+func startSigners(t *testing.T, replica fixedReplica, kinds ...bcrv1.VerdictKind) func(Form) error {
 	state := registrytest.New(t)
 	view, initial := state.View(), *state.Config.Genesis
 	initial.Signers = genesis.Signers{}
@@ -68,16 +80,33 @@ func certifyWithReads(t *testing.T, kinds ...bcrv1.VerdictKind) error {
 	}
 	gate := admission.NewGate(admission.Config{})
 	gate.WrapProcedure(verdictMethod, false, nil)
+	gate.WrapProcedure(bookMethod, false, nil)
 	var certifiers []*Certifier
 	for i, endpoint := range transporttest.NewCluster(t, len(kinds)) {
-		replica := fixedReplica{view: view, kind: kinds[i], losesQuorum: slices.Contains(kinds, cutOff)}
+		replica.view, replica.kind = view, kinds[i]
 		certifiers = append(certifiers, New(Config{&initial, keys[i], replica, endpoint, gate, newPolicyParser(view)}))
 	}
-	_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
-		_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, SingleVerdict)
-		return nil, err
-	})
-	return err
+	return func(form Form) error {
+		_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
+			_, err := certifiers[0].CertifyWallets(ctx, &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()}, []common.Address{{1}}, form)
+			return nil, err
+		})
+		return err
+	}
+}
+
+func TestBookIsCheckedByFurtherSignersOnlyIfAMajorityDoesNotSign(t *testing.T) {
+	const clean, eventsFound, bookCount = bcrv1.VerdictKind_VERDICT_KIND_CLEAN, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, 40
+	for _, other := range []bcrv1.VerdictKind{clean, eventsFound, cutOff} {
+		var readCount atomic.Int32
+		certify := startSigners(t, fixedReplica{readCount: &readCount}, clean, other, other, clean, clean)
+		for range bookCount {
+			require.NoError(t, certify(DatedBook))
+		}
+		require.Less(t, int(readCount.Load()), 4*bookCount, other)
+	}
+	err := startSigners(t, fixedReplica{}, clean, eventsFound, eventsFound, clean, eventsFound)(DatedBook)
+	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 }
 
 func TestCertificateNeedsTheOwnReadsOfAMajority(t *testing.T) {
@@ -105,9 +134,9 @@ func TestSignerRefusesTheFalseUnknownOfAProposerWithAWrongClock(t *testing.T) {
 	checkProposal := func(kind bcrv1.VerdictKind, clockOffset time.Duration) error {
 		_, err := gate.AdmitPeerCall(t.Context(), verdictMethod, 0, 0, func(ctx context.Context) ([]byte, error) {
 			_, err := signer.checkVerdicts(ctx, &certifypb.Proposal{
-				Policy:       &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()},
-				Verdicts:     []*bcrv1.CertifiedVerdict{{Wallet: common.Address{1}.Hex(), Kind: kind}},
-				NowTimestamp: uint64(time.Now().Add(clockOffset).Unix()),
+				Policy:         &bcrv1.Policy{Filter: state.NewFilter(registrytest.Liquidation).ToProto()},
+				PackedVerdicts: packVerdicts([]certificate.Verdict{{Wallet: common.Address{1}, Kind: kind}}),
+				NowTimestamp:   uint64(time.Now().Add(clockOffset).Unix()),
 			})
 			return nil, err
 		})

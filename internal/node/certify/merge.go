@@ -19,7 +19,7 @@ func (c *Certifier) MergeBooks(ctx context.Context, request *bcrv1.MergeBooksReq
 	if err != nil {
 		return nil, err
 	}
-	if merged.Signatures, err = c.collectSignatures(ctx, merged, mergeMethod, request, merged.ComputeDigest()); err != nil {
+	if merged.Signatures, err = c.collectSignatures(ctx, merged, mergeMethod, request, merged.ComputeDigest(), 0); err != nil {
 		return nil, err
 	}
 	return &bcrv1.MergeBooksResponse{Certificate: merged.ToProto()}, nil

@@ -81,7 +81,7 @@ func (c *Certifier) AddSigner(ctx context.Context, commandID commandid.ID, voter
 	return c.changeSigners(ctx, commandID, func(next genesis.Signers) error {
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 		defer cancel()
-		address := <-c.callSigners(ctx, genesis.Signers{voterID: {}}, addressMethod, nil, c.getAddress)
+		address := <-c.callSigners(ctx, genesis.Signers{voterID: {}}, 1, addressMethod, nil, c.getAddress).replies
 		if address.err != nil {
 			return apierror.New(apierror.Unavailable, "get the signing address of replica %d: %v", voterID, address.err)
 		}
@@ -124,7 +124,7 @@ func (c *Certifier) changeSigners(ctx context.Context, commandID commandid.ID, e
 	if err != nil {
 		return err
 	}
-	signatures, err := c.collectSignatures(ctx, current, successionMethod, change, digest)
+	signatures, err := c.collectSignatures(ctx, current, successionMethod, change, digest, 0)
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (c *Certifier) changeSigners(ctx context.Context, commandID commandid.ID, e
 func (c *Certifier) checkMajorityResponds(ctx context.Context, signers genesis.Signers) error {
 	ctx, cancel := context.WithTimeout(ctx, addressTimeout)
 	defer cancel()
-	replies, missingCount := c.callSigners(ctx, signers, addressMethod, nil, c.getAddress), signers.BuildSet(0).Threshold()
+	replies, missingCount := c.callSigners(ctx, signers, len(signers), addressMethod, nil, c.getAddress).replies, signers.BuildSet(0).Threshold()
 	var failures []error
 	for range signers {
 		switch next := <-replies; {

@@ -18,8 +18,12 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// bytesPerWallet is the memory of one wallet in a proposal, in its encoding and in the tree.
-const bytesPerWallet = 384
+const (
+	// bytesPerWallet is the memory of one wallet in a proposal, in its encoding and in the tree.
+	bytesPerWallet = 384
+	// minHedgeDelay is the least time for which only a majority of the signers checks a book.
+	minHedgeDelay = 200 * time.Millisecond
+)
 
 // Form is the kind of statement that a certificate signs.
 type Form int
@@ -35,8 +39,8 @@ const (
 
 // CertifyWallets returns the verdicts on wallets with their certificate.
 func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy, wallets []common.Address, form Form) (*bcrv1.CertifyBookResponse, error) {
-	isBook := form != SingleVerdict
-	proposal := &certifypb.Proposal{Policy: removeCallerClock(requested), IsBook: isBook, NowTimestamp: uint64(time.Now().Unix())}
+	isBook, startTime := form != SingleVerdict, time.Now()
+	proposal := &certifypb.Proposal{Policy: removeCallerClock(requested), IsBook: isBook, NowTimestamp: uint64(startTime.Unix())}
 	current, messages, err := c.readVerdicts(ctx, proposal.GetPolicy(), wallets)
 	if err != nil {
 		return nil, err
@@ -50,19 +54,17 @@ func (c *Certifier) CertifyWallets(ctx context.Context, requested *bcrv1.Policy,
 		if err != nil {
 			return common.Hash{}, err
 		}
-		for _, signed := range verdicts {
-			proposal.Verdicts = append(proposal.Verdicts, signed.ToProto())
-		}
+		proposal.PackedVerdicts = packVerdicts(verdicts)
 		return current.setVerdicts(verdicts, isBook), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	method := verdictMethod
-	if isBook {
-		method = bookMethod
+	method, hedgeDelay := verdictMethod, time.Duration(0)
+	if isBook { // Each signer repeats the work that this replica has done so far.
+		method, hedgeDelay = bookMethod, min(minHedgeDelay+4*time.Since(startTime), peerTimeout/4)
 	}
-	if current.Signatures, err = c.collectSignatures(ctx, current, method, proposal, digest); err != nil {
+	if current.Signatures, err = c.collectSignatures(ctx, current, method, proposal, digest, hedgeDelay); err != nil {
 		return nil, err
 	}
 	return &bcrv1.CertifyBookResponse{CommitIndex: current.commitIndex, Verdicts: messages, Certificate: current.ToProto(), ReadTimestamp: readTimestamp}, nil
@@ -113,7 +115,7 @@ func (s *statement) setVerdicts(verdicts []certificate.Verdict, isBook bool) com
 
 // checkVerdicts returns the digest of proposal if this replica's own read supports every verdict in it.
 func (c *Certifier) checkVerdicts(ctx context.Context, proposal *certifypb.Proposal) (common.Hash, error) {
-	proposed, err := admission.RunOnWorker(ctx, func() ([]certificate.Verdict, error) { return certificate.VerdictsFromProto(proposal.GetVerdicts()) })
+	proposed, err := admission.RunOnWorker(ctx, func() ([]certificate.Verdict, error) { return unpackVerdicts(proposal.GetPackedVerdicts()) })
 	if err != nil {
 		return common.Hash{}, err
 	}

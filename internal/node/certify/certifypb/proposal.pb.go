@@ -26,9 +26,9 @@ const (
 type Proposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Policy *v1.Policy             `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
-	// Exactly one, unless is_book.
-	Verdicts []*v1.CertifiedVerdict `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	IsBook   bool                   `protobuf:"varint,3,opt,name=is_book,json=isBook,proto3" json:"is_book,omitempty"`
+	// Exactly one, unless is_book. Each is the wallet, and the other fields of a bcr.v1.CertifiedVerdict as big-endian uint64 values.
+	PackedVerdicts []byte `protobuf:"bytes,5,opt,name=packed_verdicts,json=packedVerdicts,proto3" json:"packed_verdicts,omitempty"`
+	IsBook         bool   `protobuf:"varint,3,opt,name=is_book,json=isBook,proto3" json:"is_book,omitempty"`
 	// The proposer's wall clock, in Unix seconds.
 	NowTimestamp  uint64 `protobuf:"varint,4,opt,name=now_timestamp,json=nowTimestamp,proto3" json:"now_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -72,9 +72,9 @@ func (x *Proposal) GetPolicy() *v1.Policy {
 	return nil
 }
 
-func (x *Proposal) GetVerdicts() []*v1.CertifiedVerdict {
+func (x *Proposal) GetPackedVerdicts() []byte {
 	if x != nil {
-		return x.Verdicts
+		return x.PackedVerdicts
 	}
 	return nil
 }
@@ -97,10 +97,10 @@ var File_bcr_internal_certify_v1_proposal_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_certify_v1_proposal_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/certify/v1/proposal.proto\x12\x17bcr.internal.certify.v1\x1a\x18bcr/v1/certificate.proto\x1a\x14bcr/v1/verdict.proto\"\xa6\x01\n" +
+	"&bcr/internal/certify/v1/proposal.proto\x12\x17bcr.internal.certify.v1\x1a\x14bcr/v1/verdict.proto\"\x99\x01\n" +
 	"\bProposal\x12&\n" +
-	"\x06policy\x18\x01 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x124\n" +
-	"\bverdicts\x18\x02 \x03(\v2\x18.bcr.v1.CertifiedVerdictR\bverdicts\x12\x17\n" +
+	"\x06policy\x18\x01 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12'\n" +
+	"\x0fpacked_verdicts\x18\x05 \x01(\fR\x0epackedVerdicts\x12\x17\n" +
 	"\ais_book\x18\x03 \x01(\bR\x06isBook\x12#\n" +
 	"\rnow_timestamp\x18\x04 \x01(\x04R\fnowTimestampB>Z<github.com/wuyan-lending/bcr/internal/node/certify/certifypbb\x06proto3"
 
@@ -118,18 +118,16 @@ func file_bcr_internal_certify_v1_proposal_proto_rawDescGZIP() []byte {
 
 var file_bcr_internal_certify_v1_proposal_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_bcr_internal_certify_v1_proposal_proto_goTypes = []any{
-	(*Proposal)(nil),            // 0: bcr.internal.certify.v1.Proposal
-	(*v1.Policy)(nil),           // 1: bcr.v1.Policy
-	(*v1.CertifiedVerdict)(nil), // 2: bcr.v1.CertifiedVerdict
+	(*Proposal)(nil),  // 0: bcr.internal.certify.v1.Proposal
+	(*v1.Policy)(nil), // 1: bcr.v1.Policy
 }
 var file_bcr_internal_certify_v1_proposal_proto_depIdxs = []int32{
 	1, // 0: bcr.internal.certify.v1.Proposal.policy:type_name -> bcr.v1.Policy
-	2, // 1: bcr.internal.certify.v1.Proposal.verdicts:type_name -> bcr.v1.CertifiedVerdict
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_certify_v1_proposal_proto_init() }
