@@ -101,11 +101,12 @@ func (d *database) waitForTable(table keyspace.Table) {
 
 // appendNodes reads the record of each wallet whose claim completes a group. That is the only read that new claims need.
 func (d *database) appendNodes(nodes []pendingNode, extents *claimlog.Extents) (err error) {
-	readNode := func(sequence Sequence) ([]byte, error) {
-		return d.claims.ReadValue(extents, claimlog.WalletNodes, uint64(sequence))
-	}
 	var record []Span
-	var encoded []byte
+	var encoded, stored []byte
+	readNode := func(sequence Sequence) (_ []byte, err error) {
+		stored, err = d.claims.ReadValue(stored, extents, claimlog.WalletNodes, uint64(sequence))
+		return stored, err
+	}
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		next := &nodes[i]
 		if next.head.NeedsRecord() {

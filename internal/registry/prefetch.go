@@ -27,7 +27,7 @@ func (t *transaction) prefetchSeals(seals []decodedSeal) {
 	for _, address := range addresses {
 		index.PrefetchKey(queue, claimlog.HashAddress(address))
 	}
-	t.database.addresses.PrefetchRows(queue, addresses)
+	t.addresses.PrefetchRows(queue, addresses)
 }
 
 // prefetchSettlements is prefetchSeals for the finalization of claims.
@@ -37,5 +37,5 @@ func (t *transaction) prefetchSettlements(claims []claimTerms) {
 		accounts = append(accounts, claims[i].account)
 		t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, claims[i].walletSlots)
 	}
-	t.database.addresses.PrefetchRows(&t.cache.prefetches, accounts)
+	t.addresses.PrefetchRows(&t.cache.prefetches, accounts)
 }

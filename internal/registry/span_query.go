@@ -18,7 +18,7 @@ type SpanVisitor func(*Span) error
 func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
 	row, err := w.loadRow()
 	if err == nil {
-		w.spans, err = walletrecord.AppendRecord(w.spans[:0], w.view.readWalletNode, getHead(row))
+		w.spans, err = walletrecord.AppendRecord(w.spans[:0], w.readNode, getHead(row))
 	}
 	if err != nil {
 		return w.view.database.RecordFailure(err)
@@ -28,7 +28,7 @@ func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
 
 // VisitChildren visits the spans that group summarizes.
 func (w *WalletReader) VisitChildren(group *Span, visit SpanVisitor) (err error) {
-	if w.spans, err = walletrecord.AppendChildren(w.spans[:0], w.view.readWalletNode, group); err != nil {
+	if w.spans, err = walletrecord.AppendChildren(w.spans[:0], w.readNode, group); err != nil {
 		return w.view.database.RecordFailure(err)
 	}
 	return w.visitSpans(visit)

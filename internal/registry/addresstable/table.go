@@ -22,7 +22,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 // The first bytes of the table's keys in Pebble.
@@ -57,7 +56,6 @@ type Table struct {
 	unfoldedIndex int
 	lastLogNumber uint64
 	encodeBuffer  []byte
-	hashes        []uint64
 
 	fullDeltas chan *delta
 	// folded is the result of the latest fold, which signals foldFinished.
@@ -103,29 +101,6 @@ func (t *Table) GetUncommitted() *Version { return &t.current }
 
 // GetCommitted returns an immutable version. Nothing may be uncommitted. Its base is a snapshot of the database from after the commit and before the next fold starts.
 func (t *Table) GetCommitted() *Version { return new(t.current) }
-
-// PrefetchRows loads what GetRow and PutRow will read for addresses, together with the words that are already in queue.
-func (t *Table) PrefetchRows(queue *prefetch.Queue, addresses []common.Address) {
-	t.hashes = t.hashes[:0]
-	for _, address := range addresses {
-		hash := hashAddress(address)
-		t.hashes = append(t.hashes, hash)
-		for _, next := range t.current.deltas {
-			queue.AddUint32(next.getSlot(hash))
-		}
-		queue.AddUint64(&t.current.cache.getSlot(hash).header)
-		queue.AddUint64(&t.current.cache.getSlot(hash + 1).header)
-	}
-	queue.LoadWords()
-	for _, next := range t.current.deltas {
-		for _, hash := range t.hashes {
-			if content := next.getSlot(hash).Load(); content != 0 && content&^linkMask == getTag(hash) {
-				queue.AddByte(&next.changes[content&linkMask-1].address[0])
-			}
-		}
-	}
-	queue.LoadWords()
-}
 
 // PutRow replaces the row of address.
 func (t *Table) PutRow(address common.Address, row Row) {

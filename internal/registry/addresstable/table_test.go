@@ -71,7 +71,7 @@ func (f *fixture) commitChanges(changeCount int) {
 	rows := maps.Clone(f.history[len(f.history)-1])
 	for range changeCount {
 		address := makeAddress(f.random.IntN(1 + f.random.IntN(f.addressCount)))
-		f.PrefetchRows(new(prefetch.Queue), []common.Address{address})
+		f.GetUncommitted().PrefetchRows(new(prefetch.Queue), []common.Address{address})
 		current, err := f.GetUncommitted().GetRow(f.database, address)
 		require.NoError(f.t, err)
 		require.Equal(f.t, rows[address], current)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 // Base is the part of pebble.Reader through which a Version reads the base rows.
@@ -51,6 +53,29 @@ func (v *Version) GetRow(base Base, address common.Address) (Row, error) {
 	}
 	defer closer.Close()
 	return decodeRow(value)
+}
+
+// PrefetchRows loads what GetRow and Table.PutRow will read for addresses, together with the words that are already in queue.
+func (v *Version) PrefetchRows(queue *prefetch.Queue, addresses []common.Address) {
+	hashes := make([]uint64, 0, 64)
+	for _, address := range addresses {
+		hash := hashAddress(address)
+		hashes = append(hashes, hash)
+		for _, next := range v.deltas {
+			queue.AddUint32(next.getSlot(hash))
+		}
+		queue.AddUint64(&v.cache.getSlot(hash).header)
+		queue.AddUint64(&v.cache.getSlot(hash + 1).header)
+	}
+	queue.LoadWords()
+	for _, next := range v.deltas {
+		for _, hash := range hashes {
+			if content := next.getSlot(hash).Load(); content != 0 && content&^linkMask == getTag(hash) {
+				queue.AddByte(&next.changes[content&linkMask-1].address[0])
+			}
+		}
+	}
+	queue.LoadWords()
 }
 
 // ScanRows calls visit with the base key and value of each row, in key order. They are valid only during the call.

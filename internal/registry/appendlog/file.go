@@ -112,6 +112,12 @@ func (f *bufferedFile) getSize() int64 { return f.size.Load() }
 // readBytes returns a copy of the size bytes at offset. A range outside the file is corruption.
 func (f *bufferedFile) readBytes(offset, size int64) ([]byte, error) {
 	content := make([]byte, size)
+	return content, f.readAt(content, offset)
+}
+
+// readAt is readBytes into content.
+func (f *bufferedFile) readAt(content []byte, offset int64) error {
+	size := int64(len(content))
 	f.mutex.RLock()
 	isInFile, unbufferedSize := offset >= 0 && offset <= f.getSize()-size, min(max(f.bufferStart-offset, 0), size)
 	if buffered := content[unbufferedSize:]; isInFile {
@@ -123,9 +129,9 @@ func (f *bufferedFile) readBytes(offset, size int64) ([]byte, error) {
 		err = f.file.readAt(content[:unbufferedSize], offset)
 	}
 	if !isInFile || errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%w: the %d bytes at offset %d are outside the file", failstop.ErrCorrupt, size, offset)
+		return fmt.Errorf("%w: the %d bytes at offset %d are outside the file", failstop.ErrCorrupt, size, offset)
 	}
-	return content, err
+	return err
 }
 
 func (f *bufferedFile) closeFile() error {

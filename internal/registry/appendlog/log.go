@@ -11,11 +11,13 @@
 package appendlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -159,11 +161,40 @@ func (l *Log) readValues(firstSequence uint64, maxCount int) ([][]byte, error) {
 		entry, sequence := entries[i*entrySize:], firstSequence+uint64(i)
 		size := decodeSize(entry)
 		values[i], content = content[:size:size], content[size:]
-		if computeChecksum(sequence, entry, values[i]) != binary.BigEndian.Uint32(entry[checksumOffset:]) {
-			return nil, fmt.Errorf("%w: sequence %d has a wrong checksum", failstop.ErrCorrupt, sequence)
+		if err := verifyChecksum(sequence, entry, values[i]); err != nil {
+			return nil, err
 		}
 	}
 	return values, nil
+}
+
+func verifyChecksum(sequence uint64, entry, value []byte) error {
+	if computeChecksum(sequence, entry, value) != binary.BigEndian.Uint32(entry[checksumOffset:]) {
+		return fmt.Errorf("%w: sequence %d has a wrong checksum", failstop.ErrCorrupt, sequence)
+	}
+	return nil
+}
+
+// ReadValue returns the value of sequence, which the log must hold. It allocates nothing if buffer is large enough.
+func (l *Log) ReadValue(buffer []byte, sequence uint64) (value []byte, err error) {
+	const minBufferBytes = 128
+	entry := slices.Grow(buffer[:0], minBufferBytes)[:entrySize]
+	if err = l.offsets.readAt(entry, l.locateEntry(sequence)); err == nil && decodeSize(entry) > maxValueBytes {
+		err = fmt.Errorf("%w: the value has %d bytes", failstop.ErrCorrupt, decodeSize(entry))
+	}
+	if err == nil {
+		// The entry moves behind the value, so that the caller can pass the value as its next buffer.
+		size := decodeSize(entry)
+		buffer = slices.Grow(entry, int(size))[:size+entrySize]
+		copy(buffer[size:], buffer[:entrySize])
+		if value, entry = buffer[:size], buffer[size:]; size > 0 {
+			err = l.values.readAt(value, decodeOffset(entry))
+		}
+	}
+	if err = cmp.Or(err, verifyChecksum(sequence, entry, value)); err != nil {
+		return nil, fmt.Errorf("read %s at sequence %d: %w", l.path, sequence, err)
+	}
+	return value, nil
 }
 
 // ScanValues calls visit for each value from firstSequence through lastSequence that is not empty. The log must hold all of them.

@@ -45,6 +45,9 @@ func TestLogKeepsItsSyncedPrefixThroughPowerLosses(t *testing.T) {
 				values, err := log.ReadValues(baseSequence+1+uint64(start), count)
 				require.NoError(t, err)
 				require.Equal(t, expected[start:start+count], values)
+				value, err := log.ReadValue(values[0], baseSequence+1+uint64(start))
+				require.NoError(t, err)
+				require.Equal(t, expected[start], value)
 			}
 		}
 		require.Error(t, log.Append(baseSequence+uint64(len(expected)), nil))
@@ -72,6 +75,10 @@ func TestEveryFlippedByteIsReportedAsCorruption(t *testing.T) {
 			_, err = file.WriteAt([]byte{content[offset] ^ 0x81}, offset)
 			require.NoError(t, err)
 			if log, err = appendlog.Open(newConfig(fs, len(values))); err == nil {
+				for i := 0; i < len(values) && err == nil; i++ {
+					_, err = log.ReadValue(nil, baseSequence+1+uint64(i))
+				}
+				require.ErrorIs(t, err, failstop.ErrCorrupt, "offset %d of %s", offset, path)
 				_, err = log.ReadValues(baseSequence+1, len(values))
 				require.NoError(t, log.Close())
 			}

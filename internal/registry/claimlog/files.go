@@ -122,13 +122,12 @@ func (f *Files) ReadValues(extents *Extents, kind Kind, first uint64, maxCount i
 	return f.logs[kind].ReadValues(first, int(min(uint64(maxCount), extent.Last-first+1)))
 }
 
-// ReadValue returns the value of number.
-func (f *Files) ReadValue(extents *Extents, kind Kind, number uint64) ([]byte, error) {
-	values, err := f.ReadValues(extents, kind, number, 1)
-	if err != nil {
-		return nil, err
+// ReadValue returns the value of number, in buffer if that is large enough.
+func (f *Files) ReadValue(buffer []byte, extents *Extents, kind Kind, number uint64) ([]byte, error) {
+	if extent := extents[kind]; number <= extent.Base || number > extent.Last {
+		return buffer[:0], nil
 	}
-	return values[0], nil
+	return f.logs[kind].ReadValue(buffer, number)
 }
 
 // ScanValues calls visit for each value from first on that is not empty.

@@ -134,14 +134,14 @@ func (e *evaluation) findCohortKey(wallet common.Address) (cohortKey, error) {
 	if err := e.loadSpans(wallet, registry.StageOpen); err != nil {
 		return cohortKey{}, err
 	}
-	frontiers, searches, err := e.searchLayers()
+	frontiers, err := e.searchLayers()
 	if err != nil {
 		return cohortKey{}, err
 	}
 	key := cohortKey{frontiers: frontiers, coversDataSlots: claim.IsIndexedInData(&wallet)}
 	// No entry names a wallet when its claim is swept, so sweptLayer must reckon with the claims of tailLayer.
 	for selected, superset := range [layerCount]layer{finalLayer, claimedLayer, tailLayer, tailLayer} {
-		key.hasLaterClaims[selected] = searches[superset].claimsEndHeight > frontiers[selected].nextHeight
+		key.hasLaterClaims[selected] = e.layerSearches[superset].claimsEndHeight > frontiers[selected].nextHeight
 	}
 	return key, nil
 }

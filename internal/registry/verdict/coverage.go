@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -91,7 +92,7 @@ func (e *evaluation) addClaimIDs(described *bcrv1.Coverage, added *span, page Pa
 		return nil
 	}
 	if !added.IsGroup() {
-		described.ClaimIds = append(described.ClaimIds, added.ClaimID.Hex())
+		described.ClaimIds = append(described.ClaimIds, hexfield.FormatHex(added.ClaimID[:]))
 		described.ClaimCount++
 		return nil
 	}

@@ -35,17 +35,18 @@ func (p *Policy) getSelection(selected layer) selection {
 
 func (p *Policy) getEmptyPath() path { return path{frontier: frontier{nextHeight: p.FirstHeight}} }
 
-// searchLayers returns the frontiers of the selected wallet, and the search of each layer. A layer continues from the
+// searchLayers returns the frontiers of the selected wallet, and sets layerSearches. A layer continues from the
 // frontier of a subset of its spans, so only the path of finalLayer begins at the first height.
-func (e *evaluation) searchLayers() (frontiers frontierSet, searches [layerCount]*search, err error) {
+func (e *evaluation) searchLayers() (frontiers frontierSet, err error) {
 	frontiers[finalLayer] = e.policy.getEmptyPath().frontier
 	for selected, subset := range [layerCount]layer{claimedLayer: finalLayer, sweptLayer: finalLayer, tailLayer: sweptLayer} {
-		if searches[selected], err = e.findLongestPath(path{frontier: frontiers[subset]}, e.policy.getSelection(layer(selected))); err != nil {
+		next := &e.layerSearches[selected]
+		if err = next.runToEnd(e, path{frontier: frontiers[subset]}, e.policy.getSelection(layer(selected))); err != nil {
 			break
 		}
-		frontiers[selected] = searches[selected].frontier
+		frontiers[selected] = next.frontier
 	}
-	return frontiers, searches, err
+	return frontiers, err
 }
 
 // decideOutcome returns the outcome for a wallet without a proven event. It is the only encoding of P6: single verdicts,

@@ -50,14 +50,20 @@ func getYield(ctx context.Context) func() error {
 	return ctx.Err
 }
 
-// spanBuffer has room for the record of most wallets.
-type spanBuffer [128]span
+// evaluationBuffers is the memory that evaluations reuse.
+type evaluationBuffers struct {
+	// spanBuffer has room for the record of most wallets.
+	spanBuffer [128]span
+	// layerSearches is the result of the latest searchLayers.
+	layerSearches [layerCount]search
+}
 
-var spanBuffers = sync.Pool{New: func() any { return new(spanBuffer) }}
+var bufferPool = sync.Pool{New: func() any { return new(evaluationBuffers) }}
 
 // evaluation applies one policy to one wallet after another. One goroutine owns it, and must call releaseResources.
 type evaluation struct {
 	*Evaluator
+	*evaluationBuffers
 	view     *registry.View
 	policy   *Policy
 	reader   *registry.WalletReader
@@ -79,7 +85,6 @@ type evaluation struct {
 	// These describe the selected wallet. spanCount includes the children of groups.
 	seriesSpans, walletSpans []span
 	spanCount                int
-	spanBuffer               *spanBuffer
 
 	// These are the results of the latest selectSeries and buildGapFilter.
 	series        *seriesCoverage
@@ -95,11 +100,11 @@ func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, re
 	if err != nil {
 		return nil, err
 	}
-	buffer := spanBuffers.Get().(*spanBuffer)
+	buffers := bufferPool.Get().(*evaluationBuffers)
 	return &evaluation{
 		Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms())),
 		query: e.getEventQuery(required.Filter), yield: getYield(ctx), series: e.lastSeries.Load(),
-		isUnlimited: func() bool { return ctx.Value(unlimitedKey{}) != nil }, spanBuffer: buffer, walletSpans: buffer[:0],
+		isUnlimited: func() bool { return ctx.Value(unlimitedKey{}) != nil }, evaluationBuffers: buffers, walletSpans: buffers.spanBuffer[:0],
 	}, nil
 }
 
@@ -113,7 +118,8 @@ func (e *Evaluator) getEventQuery(filter *claim.Filter) registry.EventQuery {
 }
 
 func (e *evaluation) releaseResources() {
-	spanBuffers.Put(e.spanBuffer)
+	clear(e.layerSearches[:]) // They would retain the view.
+	bufferPool.Put(e.evaluationBuffers)
 	if e.reader.Close(); e.isLarge {
 		e.largeEvaluations.Release(1)
 	}

@@ -380,6 +380,17 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 	}
 }
 
+// checkBatch compares a batch, in which wallets without claims share their evaluation, with single verdicts.
+func (m *model) checkBatch(t *rapid.T, required *verdict.Policy) {
+	wallets, view, now := slices.Concat([]common.Address{{1}, {19: 1}}, modelWallets, []common.Address{{2}, {19: 2}}), m.View(), time.Now()
+	m.evaluator.RecordHead(view, now)
+	batch, err := m.evaluator.Evaluate(t.Context(), view, required, now, wallets...)
+	require.NoError(t, err)
+	for i, wallet := range wallets {
+		require.True(t, proto.Equal(readLinearizably(t, m.evaluator, m.Registry, required, wallet), batch[i]), "verdict %d of the batch differs", i)
+	}
+}
+
 func TestVerdictsMatchANaiveModel(t *testing.T) {
 	reasonCounts := make(map[bcrv1.VerdictReason]int)
 	rapid.Check(t, func(t *rapid.T) {
@@ -401,6 +412,7 @@ func TestVerdictsMatchANaiveModel(t *testing.T) {
 				require.True(t, proto.Equal(readLinearizably(t, uncached, m.Registry, required, wallet), actual), "the cache changed the verdict")
 				reasonCounts[actual.GetReason()]++
 			}
+			m.checkBatch(t, required)
 		}
 		t.Repeat(actions)
 	})

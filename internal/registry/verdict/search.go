@@ -200,21 +200,34 @@ type search struct {
 	evictedHeight uint64
 	// endHeight is above every span in the heaps, and claimsEndHeight above those that are not from a series.
 	endHeight, claimsEndHeight uint64
+
+	// These are the first memory of the heaps and of the path, which suffices for most wallets.
+	currentBuffer, upcomingBuffer [4]*span
+	pathBuffer                    [2]pathSpan
 }
 
 // beginSearch returns a search of the selected wallet from the end of start.
 func (e *evaluation) beginSearch(start path, selected selection, compare func(left, right *span) int) (*search, error) {
+	s := new(search)
+	return s, s.resetSearch(e, start, selected, compare)
+}
+
+// resetSearch is beginSearch in the memory of s. It invalidates every path that s has found.
+func (s *search) resetSearch(e *evaluation, start path, selected selection, compare func(left, right *span) int) error {
 	maxSequence, err := e.view.GetMaxSequence(selected.minStage)
-	s := &search{
+	*s = search{
 		evaluation: e, path: start, selection: selected, maxSequence: maxSequence,
-		current: spanHeap{compare: compare}, upcoming: spanHeap{compare: compareStarts},
+		current: spanHeap{s.currentBuffer[:0], compare}, upcoming: spanHeap{compare: compareStarts},
 	}
-	return s, cmp.Or(err, s.addRoots())
+	if start.spans == nil {
+		s.spans = s.pathBuffer[:0]
+	}
+	return cmp.Or(err, s.addRoots())
 }
 
 // addRoots makes every span a candidate. current and overflow must be empty.
 func (s *search) addRoots() error {
-	s.upcoming.spans, s.evictedHeight = nil, math.MaxUint64
+	s.upcoming.spans, s.evictedHeight = s.upcomingBuffer[:0], math.MaxUint64
 	return cmp.Or(s.addCandidates(s.seriesSpans), s.addCandidates(s.walletSpans))
 }
 
@@ -360,11 +373,16 @@ func (s *search) isCoverage(next *span) (bool, error) {
 
 // findLongestPath returns a finished search that has extended start as far as the selected spans allow.
 func (e *evaluation) findLongestPath(start path, selected selection) (*search, error) {
-	s, err := e.beginSearch(start, selected, comparePriorities)
-	if err != nil {
-		return nil, err
+	s := new(search)
+	return s, s.runToEnd(e, start, selected)
+}
+
+// runToEnd is findLongestPath in the memory of s.
+func (s *search) runToEnd(e *evaluation, start path, selected selection) error {
+	err := s.resetSearch(e, start, selected, comparePriorities)
+	if err == nil {
+		err = s.extendPath(nil)
 	}
-	err = s.extendPath(nil)
 	s.current.spans, s.upcoming.spans = nil, nil // The next search needs their memory.
-	return s, err
+	return err
 }

@@ -6,7 +6,6 @@ package verdict
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +20,11 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const maxCachedEventQueries = 256
+const (
+	maxCachedEventQueries = 256
+	// prefetchedWalletCount is the number of the wallets whose cache misses overlap.
+	prefetchedWalletCount = 32
+)
 
 // MemberLoader returns the members of a sealed claim. A verdict needs them only if an unfreeze has revoked one of
 // the wallet's matching events.
@@ -50,6 +53,7 @@ func NewEvaluator(loadMembers MemberLoader) *Evaluator {
 }
 
 // Evaluate returns the verdicts on wallets, in the same order. The lag of the head is measured back from now.
+// The verdicts may share the messages in their fields, so the caller must not modify those.
 func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required *Policy, now time.Time, wallets ...common.Address) ([]*bcrv1.Verdict, error) {
 	return e.evaluatePage(ctx, view, required, now, nil, wallets)
 }
@@ -79,38 +83,56 @@ func (e *Evaluator) evaluatePage(
 	if run.page.Size = maxNamedIDs; page != nil {
 		run.page, run.needsRepeatablePath = *page, true
 	}
-	order := make([]int, len(wallets))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(i, j int) int { return wallets[i].Cmp(wallets[j]) })
-	verdicts := make([]*bcrv1.Verdict, len(wallets))
-	for _, i := range order {
-		verdicts[i] = &bcrv1.Verdict{Wallet: hexfield.FormatAddress(wallets[i]), Frozen: view.IsFrozen(), ChainId: view.Source().ChainID, PolicyVersion: required.version}
-		decided, err := run.evaluateWallet(ctx, wallets[i], verdicts[i])
-		if err != nil {
+	verdicts, messages := make([]*bcrv1.Verdict, len(wallets)), make([]bcrv1.Verdict, len(wallets))
+	// unclaimed has the verdict on the wallets without claims and events, by the result of claim.IsIndexedInData.
+	unclaimed := map[bool]*bcrv1.Verdict{}
+	for i, wallet := range wallets {
+		if i%prefetchedWalletCount == 0 && len(wallets) > 1 {
+			run.reader.PrefetchWallets(wallets[i:min(i+prefetchedWalletCount, len(wallets))])
+		}
+		verdicts[i] = &messages[i]
+		if err := run.describeWallet(ctx, wallet, verdicts[i], unclaimed); err != nil {
 			return nil, err
 		}
-		verdicts[i].Kind, verdicts[i].Reason, verdicts[i].Remedy = decided.kind, decided.reason, decided.remedy
 	}
 	return verdicts, nil
 }
 
-// evaluateWallet sets the event of verdict, or else its heights and its coverage or gaps. A claim that holds a match has
-// recorded it as a proven event, so once no event is found, every claim is free of matches.
-func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, verdict *bcrv1.Verdict) (outcome, error) {
+// describeWallet fills verdict. Only the series decide the verdict on a wallet without claims and events, so it is copied from unclaimed.
+func (e *evaluation) describeWallet(ctx context.Context, wallet common.Address, verdict *bcrv1.Verdict, unclaimed map[bool]*bcrv1.Verdict) error {
 	proven, err := e.findEvent(ctx, wallet)
+	if err == nil && proven == nil {
+		err = e.loadSpans(wallet, registry.StageOpen)
+	}
 	if err != nil {
-		return outcome{}, err
+		return err
 	}
-	if proven != nil {
+	decided := explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN)
+	switch {
+	case proven != nil:
 		verdict.Event, verdict.EventClaimId = proven.Event.ToProto(), proven.ClaimID.Hex()
-		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN), nil
+	case len(e.walletSpans) > 0:
+		decided, err = e.evaluateClaims(verdict)
+	case unclaimed[e.series.key.coversDataSlots] == nil:
+		decided, err = e.evaluateClaims(verdict)
+		unclaimed[e.series.key.coversDataSlots] = verdict
+	default:
+		first := unclaimed[e.series.key.coversDataSlots]
+		*verdict = bcrv1.Verdict{
+			Coverage: first.GetCoverage(), Gaps: first.GetGaps(), GapsTruncated: first.GetGapsTruncated(),
+			FinalHeight: first.FinalHeight, RequiredHeight: first.RequiredHeight, SweptHeight: first.SweptHeight, SweptTimestamp: first.GetSweptTimestamp(),
+		}
+		decided = outcome{kind: first.GetKind(), reason: first.GetReason(), remedy: first.GetRemedy()}
 	}
-	if err := e.loadSpans(wallet, registry.StageOpen); err != nil {
-		return outcome{}, err
-	}
-	frontiers, searches, err := e.searchLayers()
+	verdict.Wallet, verdict.Frozen, verdict.ChainId, verdict.PolicyVersion = hexfield.FormatAddress(wallet), e.view.IsFrozen(), e.view.Source().ChainID, e.policy.version
+	verdict.Kind, verdict.Reason, verdict.Remedy = decided.kind, decided.reason, decided.remedy
+	return err
+}
+
+// evaluateClaims sets the heights of verdict, and its coverage or gaps, from the loaded spans of a wallet without a proven event.
+// A claim that holds a match has recorded it as such an event, so every claim is free of matches.
+func (e *evaluation) evaluateClaims(verdict *bcrv1.Verdict) (outcome, error) {
+	frontiers, err := e.searchLayers()
 	if err != nil {
 		return outcome{}, err
 	}
@@ -121,7 +143,7 @@ func (e *evaluation) evaluateWallet(ctx context.Context, wallet common.Address, 
 		}
 		frontiers[claimedLayer] = claimed.deadlines.end
 	}
-	decided, swept, history := e.decideOutcome(&frontiers), frontiers[sweptLayer], searches[finalLayer]
+	decided, swept, history := e.decideOutcome(&frontiers), frontiers[sweptLayer], &e.layerSearches[finalLayer]
 	head := e.applyHeadAge(swept, frontiers[tailLayer])
 	verdict.FinalHeight, verdict.RequiredHeight = history.getLastHeight(), head.height
 	verdict.SweptHeight, verdict.SweptTimestamp = swept.getLastHeight(), swept.lastTimestamp

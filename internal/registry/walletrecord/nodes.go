@@ -33,7 +33,7 @@ type Head struct {
 	UngroupedCount uint32
 }
 
-// NodeReader returns the node of a claim.
+// NodeReader returns the node of a claim, which is valid until the next call.
 type NodeReader func(claimlog.Sequence) ([]byte, error)
 
 // node is a partly decoded node.
