@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +18,15 @@ func TestHashMessagesEqualsKeccak256(t *testing.T) {
 		for i, digest := range digests {
 			require.Equal(t, crypto.Keccak256Hash(buildMessage(i)), digest, "message %d of %d bytes", i, size)
 		}
+	}
+}
+
+func TestHashMessagesCoversEveryChunk(t *testing.T) {
+	digests := make([]common.Hash, 3*minChunkSize+1)
+	appendIndex := func(dst []byte, index int) []byte { return binary.BigEndian.AppendUint64(dst, uint64(index)) }
+	hashMessages(digests, appendIndex)
+	for i, digest := range digests {
+		require.Equal(t, crypto.Keccak256Hash(appendIndex(nil, i)), digest)
 	}
 }
 

@@ -53,7 +53,9 @@ func buildTree(leafCount int, fillLeaves func([]common.Hash)) Tree {
 	slices.Reverse(nodes[leafCount:])
 	for end := leafCount; end > 1; end = (end + 1) / 2 {
 		first := (end + 1) / 2 // The children of the nodes from first on are from end on.
-		hashMessages(nodes[first:end], func(dst []byte, index int) []byte { return appendPair(dst, &nodes[2*(first+index)], &nodes[2*(first+index)+1]) })
+		hashMessages(nodes[first:end], func(dst []byte, index int) []byte {
+			return appendPair(dst, &nodes[2*(first+index)], &nodes[2*(first+index)+1])
+		})
 	}
 	return Tree{nodes}
 }

@@ -9,6 +9,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,8 +56,11 @@ func Write[Message interface {
 	fmt.Fprintf(buffered, "%s\n", encoded)
 	for _, partLeaves := range leaves {
 		for _, leaf := range partLeaves {
-			fmt.Fprintf(buffered, `["%s","%d","%d","%d","%d"]`+"\n",
-				hexfield.FormatAddress(leaf.Wallet), int32(leaf.Kind), leaf.FinalHeight, leaf.SweptHeight, leaf.SweptTimestamp)
+			line := hex.AppendEncode(append(buffered.AvailableBuffer(), `["0x`...), leaf.Wallet[:])
+			for _, number := range [...]uint64{uint64(leaf.Kind), leaf.FinalHeight, leaf.SweptHeight, leaf.SweptTimestamp} {
+				line = strconv.AppendUint(append(line, `","`...), number, 10)
+			}
+			_, _ = buffered.Write(append(line, "\"]\n"...)) // Flush returns the error.
 		}
 	}
 	return buffered.Flush()

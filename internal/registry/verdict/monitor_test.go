@@ -154,7 +154,7 @@ func TestMonitorReportsExactlyTheChangesOfFullVerdicts(t *testing.T) {
 		t.Repeat(actions)
 	})
 	t.Log("verdicts checked:", reasonCounts)
-	require.Len(t, reasonCounts, len(bcrv1.VerdictReason_name)-4, "a stream always confirms its head, and this one needs no attestors, has no block in the future and is never behind")
+	require.Len(t, reasonCounts, len(bcrv1.VerdictReason_name)-5, "a stream always confirms its head, and this one has one chain, needs no attestors, has no block in the future and is never behind")
 }
 
 // TestMonitorEvaluatesNoUnchangedWallet relies on the limit of an update: more evaluations would leave wallets pending.
