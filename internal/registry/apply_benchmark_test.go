@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -291,6 +292,7 @@ func (l *bookLoad) measureClaims(b *testing.B, selected loadCase) {
 	}
 	l.t, l.loadTimes = b, loadTimes{}
 	initialBackground, initialBytes := getBackgroundTime(b), l.state.Store.GetSizeBytes()
+	initialWritten := readWrittenBytes(b)
 	l.applyClaims(selected, *measuredCount)
 	for unit, duration := range map[string]time.Duration{"serial-µs": l.serial, "wall-µs": l.wall, "background-µs": getBackgroundTime(b) - initialBackground} {
 		b.ReportMetric(duration.Seconds()*1e6/float64(*measuredCount), unit)
@@ -301,7 +303,17 @@ func (l *bookLoad) measureClaims(b *testing.B, selected loadCase) {
 	b.ReportMetric(l.longestApply.Seconds()*1000, "longest-ms")
 	b.ReportMetric(float64(l.logBytes)/float64(*measuredCount), "log-B")
 	b.ReportMetric((float64(l.state.Store.GetSizeBytes())-float64(initialBytes))/float64(*measuredCount), "state-B")
+	b.ReportMetric(float64(readWrittenBytes(b)-initialWritten)/float64(*measuredCount), "written-B")
 	b.ReportMetric(0, "ns/op")
+}
+
+// readWrittenBytes returns the bytes that the process has passed to write calls.
+func readWrittenBytes(t testing.TB) uint64 {
+	process, err := procfs.Self()
+	require.NoError(t, err)
+	counters, err := process.IO()
+	require.NoError(t, err)
+	return counters.WChar
 }
 
 // measureReads reports the CPU time of one verdict, and of a proposer's checks of one new claim.
