@@ -69,7 +69,7 @@ func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, err
 		described.Settlement = describeSettlement(stored)
 		described.HasLateEvidence = stored.settlement.GetHasLateEvidence()
 		if stored.getStatus() != statusRefuted {
-			described.LateEvidence = stored.settlement.GetOmission()
+			described.LateEvidence = describeOmission(stored.settlement)
 		}
 	case deadline > l.counters.ClockMs:
 		described.RemainingWindowMs = min(uint64(deadline-l.counters.ClockMs), stored.record.GetWindowMs())
@@ -96,7 +96,7 @@ func describeSettlement(stored storedClaim) *bcrv1.Settlement {
 	}
 	described.Payee = hexfield.FormatAddress(common.BytesToAddress(stored.settlement.GetPayee()))
 	described.PaidAmount, described.BurnedAmount = claim.SplitBond(stored.record.GetBond())
-	described.Omission = stored.settlement.GetOmission()
+	described.Omission = describeOmission(stored.settlement)
 	return described
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
+	"github.com/wuyan-lending/bcr/internal/registry/packedproof"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -15,13 +16,13 @@ import (
 
 // EncodeRefutation returns the command that refutes an open claim and pays payee.
 func EncodeRefutation(claimID common.Hash, payee common.Address, proof *ledger.EventProof) []byte {
-	omission := &registrypb.Omission{ClaimId: claimID[:], Proof: proof.ToProto(), Payee: payee[:]}
+	omission := &registrypb.Omission{ClaimId: claimID[:], PackedProof: packedproof.Encode(proof), Payee: payee[:]}
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Refutation{Refutation: omission}})
 }
 
 // EncodeEvidence returns the command that proves an omission from a settled claim.
 func EncodeEvidence(claimID common.Hash, proof *ledger.EventProof) []byte {
-	omission := &registrypb.Omission{ClaimId: claimID[:], Proof: proof.ToProto()}
+	omission := &registrypb.Omission{ClaimId: claimID[:], PackedProof: packedproof.Encode(proof)}
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Evidence{Evidence: omission}})
 }
 

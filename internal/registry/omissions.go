@@ -4,12 +4,12 @@ import (
 	"bytes"
 
 	"github.com/ethereum/go-ethereum/common"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
+	"github.com/wuyan-lending/bcr/internal/registry/packedproof"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -36,7 +36,8 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: uint64(deadline), Payee: omission.GetPayee(), Omission: proof.ToProto()}
+	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: uint64(deadline), Payee: omission.GetPayee()}
+	t.setOmission(settlement, proof)
 	if err := t.settleClaim(settlement, target); err != nil {
 		return Result{}, err
 	}
@@ -44,12 +45,43 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 		return Result{}, err
 	}
 	record := &registrypb.FeedRecord{SettledSequences: []uint64{uint64(target.sequence)}, Refuted: true}
-	if t.rulesVersion >= 5 {
-		record.RefutingPosition = settlement.GetOmission().GetEvent().GetPosition()
+	if t.followsRules(5) {
+		record.RefutingPosition = proof.Event.Position.ToProto()
 	}
 	t.appendFeed(record)
 	target.settlement = settlement
-	return Result{Settlement: describeSettlement(target)}, nil
+	return Result{refuted: &target}, nil
+}
+
+func (t *transaction) setOmission(settlement *registrypb.Settlement, proof *ledger.EventProof) {
+	if t.followsRules(5) {
+		settlement.PackedOmission = packedproof.Encode(proof)
+	} else {
+		settlement.Omission = proof.ToProto()
+	}
+}
+
+// decodeProof decodes whichever of the two forms is set.
+func decodeProof(packed []byte, message *bcrv1.EventProof) (ledger.EventProof, error) {
+	if len(packed) > 0 {
+		return packedproof.Decode(packed)
+	}
+	return ledger.EventProofFromProto(message)
+}
+
+// describeOmission returns the API form of the proof in settlement, or nil if it has none.
+func describeOmission(settlement *registrypb.Settlement) *bcrv1.EventProof {
+	if len(settlement.GetPackedOmission()) == 0 {
+		return settlement.GetOmission()
+	}
+	proof, _ := packedproof.Decode(settlement.GetPackedOmission()) // Apply has encoded it, and Pebble verifies checksums.
+	return proof.ToProto()
+}
+
+// isRefutedBy reports whether event is that of the refutation of c.
+func (c storedClaim) isRefutedBy(event *ledger.Event) bool {
+	proof, err := decodeProof(c.settlement.GetPackedOmission(), c.settlement.GetOmission())
+	return c.getStatus() == statusRefuted && err == nil && bytes.Equal(proof.Event.AppendPacked(nil), event.AppendPacked(nil))
 }
 
 // recordOmission indexes a proven event that target omits, and removes target from the coverage of its series.
@@ -67,9 +99,10 @@ func (t *transaction) recordOmission(target storedClaim, event *ledger.Event) er
 // answerLateRefutation acknowledges a retry of the refutation that settled target, and refuses any other.
 func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Result, error) {
 	settlement := target.settlement
-	if settlement.GetStatus() == statusRefuted && bytes.Equal(settlement.GetPayee(), omission.GetPayee()) &&
-		proto.Equal(settlement.GetOmission().GetEvent(), omission.GetProof().GetEvent()) {
-		return Result{CommitIndex: CommitIndex(settlement.GetCommitIndex()), Settlement: describeSettlement(target)}, nil
+	if bytes.Equal(settlement.GetPayee(), omission.GetPayee()) {
+		if proof, err := decodeProof(omission.GetPackedProof(), omission.GetProof()); err == nil && target.isRefutedBy(&proof.Event) {
+			return Result{CommitIndex: CommitIndex(settlement.GetCommitIndex()), refuted: &target}, nil
+		}
 	}
 	return Result{}, apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",
 		getID(target.record), settlement.GetStatus(), settlement.GetCommitIndex())
@@ -92,8 +125,8 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
 	}
 	t.separateSettlement(target)
-	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil { // Earlier rules kept no proof.
-		target.settlement.Omission = proof.ToProto()
+	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil && len(target.settlement.GetPackedOmission()) == 0 { // Earlier rules kept no proof.
+		t.setOmission(target.settlement, proof)
 		t.putMessage(keyspace.SettlementTable.MakeKey(uint64(target.sequence)), target.settlement)
 	}
 	if isNew, err := t.deduplicateEvidence(target, &proof.Event); err != nil || !isNew {
@@ -132,7 +165,7 @@ func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Even
 	}
 	key := keyspace.EvidenceTable.MakeKey(uint64(target.sequence), event.Height, uint64(event.LogIndex))
 	stored, err := t.tables.GetBytes(key)
-	if err != nil || stored != nil || target.getStatus() == statusRefuted && proto.Equal(target.settlement.GetOmission().GetEvent(), event.ToProto()) {
+	if err != nil || stored != nil || target.isRefutedBy(event) {
 		return false, err
 	}
 	t.putBytes(key, nil)
@@ -156,7 +189,7 @@ func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omissio
 	if err := r.settings.checkNotFrozen(); err != nil {
 		return nil, err
 	}
-	proof, err := ledger.EventProofFromProto(omission.GetProof())
+	proof, err := decodeProof(omission.GetPackedProof(), omission.GetProof())
 	if err != nil {
 		return nil, err
 	}

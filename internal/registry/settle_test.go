@@ -16,7 +16,7 @@ func TestRefutationSplitsTheBond(t *testing.T) {
 	seal := state.Seal(state.NewClaim(0, 20), firstEvent)
 	result := state.Refute(seal, firstEvent)
 	require.Nil(t, result.Err)
-	require.Equal(t, bond/2, result.Settlement.GetPaidAmount())
+	require.Equal(t, bond/2, result.DescribeSettlement().GetPaidAmount())
 
 	state.AdvanceClock(windowMs)
 	require.Equal(t, statusRefuted, state.GetClaim(seal.ID).GetStatus())

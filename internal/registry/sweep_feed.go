@@ -110,8 +110,8 @@ func (v *View) GetClaimOutline(sequence Sequence) (*bcrv1.SealedClaim, error) {
 	}
 	outline := &bcrv1.SealedClaim{ClaimId: getID(stored.record).Hex(), Sequence: uint64(sequence), Status: stored.getStatus(), Checkpoint: checkpoint.ToProto()}
 	if stored.settlement != nil {
+		stored.settlement.Omission, stored.settlement.PackedOmission = nil, nil
 		outline.Settlement = describeSettlement(stored)
-		outline.Settlement.Omission = nil
 	}
 	return outline, nil
 }

@@ -55,7 +55,7 @@ func (s *writeService) Refute(ctx context.Context, request *bcrv1.RefuteRequest)
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.RefuteResponse{CommitIndex: uint64(result.CommitIndex), Settlement: result.Settlement}, nil
+	return &bcrv1.RefuteResponse{CommitIndex: uint64(result.CommitIndex), Settlement: result.DescribeSettlement()}, nil
 }
 
 func (s *writeService) shareSettlement(claimID common.Hash) {

@@ -1187,9 +1187,12 @@ func (x *GatewayVerification) GetHeadersRoot() []byte {
 type Omission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClaimId []byte                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	Proof   *v1.EventProof         `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Only in entries of rules versions 0 to 4.
+	Proof *v1.EventProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Empty for evidence.
-	Payee         []byte `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
+	Payee []byte `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
+	// See package packedproof.
+	PackedProof   []byte `protobuf:"bytes,4,opt,name=packed_proof,json=packedProof,proto3" json:"packed_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1244,13 @@ func (x *Omission) GetProof() *v1.EventProof {
 func (x *Omission) GetPayee() []byte {
 	if x != nil {
 		return x.Payee
+	}
+	return nil
+}
+
+func (x *Omission) GetPackedProof() []byte {
+	if x != nil {
+		return x.PackedProof
 	}
 	return nil
 }
@@ -1557,11 +1567,12 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x1f\n" +
 	"\vheader_hash\x18\x03 \x01(\fR\n" +
 	"headerHash\x12!\n" +
-	"\fheaders_root\x18\x04 \x01(\fR\vheadersRoot\"e\n" +
+	"\fheaders_root\x18\x04 \x01(\fR\vheadersRoot\"\x88\x01\n" +
 	"\bOmission\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12(\n" +
 	"\x05proof\x18\x02 \x01(\v2\x12.bcr.v1.EventProofR\x05proof\x12\x14\n" +
-	"\x05payee\x18\x03 \x01(\fR\x05payee\"\xb2\x01\n" +
+	"\x05payee\x18\x03 \x01(\fR\x05payee\x12!\n" +
+	"\fpacked_proof\x18\x04 \x01(\fR\vpackedProof\"\xb2\x01\n" +
 	"\x13CheckpointExtension\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +

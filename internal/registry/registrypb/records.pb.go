@@ -962,10 +962,13 @@ type Settlement struct {
 	ClockMs         uint64                 `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	DeadlineClockMs uint64                 `protobuf:"varint,4,opt,name=deadline_clock_ms,json=deadlineClockMs,proto3" json:"deadline_clock_ms,omitempty"`
 	Payee           []byte                 `protobuf:"bytes,5,opt,name=payee,proto3" json:"payee,omitempty"`
-	Omission        *v1.EventProof         `protobuf:"bytes,6,opt,name=omission,proto3" json:"omission,omitempty"`
-	HasLateEvidence bool                   `protobuf:"varint,7,opt,name=has_late_evidence,json=hasLateEvidence,proto3" json:"has_late_evidence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Rules versions 0 to 4 store the proof of the refutation or of the first evidence in omission, and later ones in packed_omission.
+	Omission        *v1.EventProof `protobuf:"bytes,6,opt,name=omission,proto3" json:"omission,omitempty"`
+	HasLateEvidence bool           `protobuf:"varint,7,opt,name=has_late_evidence,json=hasLateEvidence,proto3" json:"has_late_evidence,omitempty"`
+	// See package packedproof.
+	PackedOmission []byte `protobuf:"bytes,8,opt,name=packed_omission,json=packedOmission,proto3" json:"packed_omission,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
@@ -1045,6 +1048,13 @@ func (x *Settlement) GetHasLateEvidence() bool {
 		return x.HasLateEvidence
 	}
 	return false
+}
+
+func (x *Settlement) GetPackedOmission() []byte {
+	if x != nil {
+		return x.PackedOmission
+	}
+	return nil
 }
 
 // Outcome is the stored result of a refused claim or a transfer.
@@ -1543,7 +1553,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\askipped\x18\x04 \x01(\bR\askipped\x12$\n" +
 	"\x0efrom_log_index\x18\x05 \x01(\rR\ffromLogIndex\x12-\n" +
 	"\x13final_end_log_index\x18\x06 \x01(\rR\x10finalEndLogIndex\x12\"\n" +
-	"\rend_log_index\x18\a \x01(\rR\vendLogIndex\"\x95\x02\n" +
+	"\rend_log_index\x18\a \x01(\rR\vendLogIndex\"\xbe\x02\n" +
 	"\n" +
 	"Settlement\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.bcr.v1.ClaimStatusR\x06status\x12!\n" +
@@ -1552,7 +1562,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\x11deadline_clock_ms\x18\x04 \x01(\x04R\x0fdeadlineClockMs\x12\x14\n" +
 	"\x05payee\x18\x05 \x01(\fR\x05payee\x12.\n" +
 	"\bomission\x18\x06 \x01(\v2\x12.bcr.v1.EventProofR\bomission\x12*\n" +
-	"\x11has_late_evidence\x18\a \x01(\bR\x0fhasLateEvidence\"\xa2\x01\n" +
+	"\x11has_late_evidence\x18\a \x01(\bR\x0fhasLateEvidence\x12'\n" +
+	"\x0fpacked_omission\x18\b \x01(\fR\x0epackedOmission\"\xa2\x01\n" +
 	"\aOutcome\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +

@@ -128,7 +128,7 @@ func (l *RandomLog) applyAndRecord(entries ...statemachine.Entry) {
 				fmt.Fprintln(l.resultDigest, reason, next.Err.Message, next.Err.Stored, next.Err.CommitIndex)
 			}
 			l.ReasonCounts[reason]++
-			writeMessage(l.resultDigest, next.Settlement)
+			writeMessage(l.resultDigest, next.DescribeSettlement())
 		}
 	}
 }
