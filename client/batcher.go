@@ -19,6 +19,8 @@ const (
 	// A batch of the calls of claims also needs one call for each claimsPerBatchedCall of their client's claims in progress. Most of
 	// those wait for their commit, so few of the short reads before it overlap.
 	claimsPerBatchedCall = 16
+	// The calls of a source divide among its shards, so their batches fill more slowly. See journal/claim-parts.md.
+	maxSourceBatchDelay = 20 * time.Millisecond
 	// streamEndTimeout is how long a batch without callers waits for the end of its response, which keeps the connection.
 	streamEndTimeout = 500 * time.Millisecond
 )
@@ -32,10 +34,20 @@ func (c *Client) trackClaim(ctx context.Context) (_ context.Context, finish func
 	return context.WithValue(ctx, claimCountKey{}, &c.claimCount), func() { c.claimCount.Add(-1) }
 }
 
+// countClaims returns the number of claims in progress on the client of a call, or 0 if the call is not a claim's.
+func countClaims(ctx context.Context) int64 {
+	if claimCount, isClaim := ctx.Value(claimCountKey{}).(*atomic.Int64); isClaim {
+		return claimCount.Load()
+	}
+	return 0
+}
+
 // batcher collects concurrent calls of one method on one server into batches.
 type batcher[Request, Result any] struct {
 	// A batch is full with maxCallCount calls, or fullBytes of their requests.
 	maxCallCount, fullBytes int
+	// maxDelay, unless 0, replaces maxBatchDelay.
+	maxDelay time.Duration
 	// send returns once it has sent each result that it will get to the channel of its call.
 	send func(*batch[Request, Result]) error
 	// callCount counts the calls in progress, whether they are in a batch or not.
@@ -67,10 +79,7 @@ type batch[Request, Result any] struct {
 
 // startCall counts a call until finishCall, and returns the size of a batch that is worth sending. Below 2, the call goes alone.
 func (b *batcher[Request, Result]) startCall(ctx context.Context) (targetSize int) {
-	callCount := b.callCount.Add(1)
-	if claimCount, isClaim := ctx.Value(claimCountKey{}).(*atomic.Int64); isClaim {
-		callCount = max(callCount, claimCount.Load()*targetRequestCount/claimsPerBatchedCall)
-	}
+	callCount := max(b.callCount.Add(1), countClaims(ctx)*targetRequestCount/claimsPerBatchedCall)
 	return int(callCount+targetRequestCount-1) / targetRequestCount
 }
 
@@ -120,7 +129,7 @@ func (b *batcher[Request, Result]) appendCall(
 func (b *batcher[Request, Result]) waitForCalls(joined *batch[Request, Result], targetSize int) {
 	select {
 	case <-joined.closed:
-	case <-time.After(min(max(time.Duration(targetSize)*delayPerCall, minBatchDelay), maxBatchDelay)):
+	case <-time.After(min(max(time.Duration(targetSize)*delayPerCall, minBatchDelay), cmp.Or(b.maxDelay, maxBatchDelay))):
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.open.CompareAndSwap(joined, nil)

@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -91,36 +93,50 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 // the range. It also returns the source that proved the members. A source that omits one of requiredPositions has failed.
 func (r *claimRun) prepareClaim(ctx context.Context, statement *claim.Claim, requiredPositions []claim.Bound) (provenMembers []byte, _ Source, _ error) {
 	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
-	type preparation struct {
-		claim.Claim
-		provenMembers []byte
+	callSources := func(request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, Source, error) {
+		return CallSourcesWithTimeout(ctx, r.sources.selectClaimSources(statement.Subject), searchBlockCount,
+			func(ctx context.Context, source Source) (*bcrv1.PrepareClaimResponse, error) {
+				response, err := source.PrepareClaim(ctx, request)
+				if err != nil {
+					return nil, err
+				}
+				return response, checkPreparation(statement.Scope, request, response, requiredPositions)
+			})
 	}
-	prepareWith := func(ctx context.Context, source Source) (preparation, error) {
-		response, err := source.PrepareClaim(ctx, request)
-		if err != nil {
-			return preparation{}, err
+	prepare := func() (*bcrv1.PrepareClaimResponse, Source, error) {
+		if len(requiredPositions) > 0 { // A source must then show its members while the next one can still be asked.
+			return callSources(request)
 		}
-		prepared, err := claim.FromProto(response.GetClaim())
-		if err != nil {
-			return preparation{}, fmt.Errorf("the source returned an invalid claim: %w", err)
-		}
-		if prepared.ThroughHeight < statement.FromHeight || prepared.ThroughHeight > statement.ThroughHeight {
-			return preparation{}, fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
-		}
-		prepared.FromHeight = statement.FromHeight
-		return preparation{prepared, response.GetProvenMembers()}, checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
+		return r.sources.prepareInParts(ctx, request, callSources)
 	}
-	sources := r.sources.selectShardOf(statement.Subject)
-	prepared, source, err := CallSourcesWithTimeout(ctx, sources, searchBlockCount, prepareWith)
+	response, source, err := prepare()
 	backoff, deadline := wait.Backoff{Min: minBackoff, Max: maxBackoff}, time.Now().Add(r.client.config.RetryTimeout)
 	for isSourceBusyOrBehind(err) && time.Now().Before(deadline) && backoff.Sleep(ctx) == nil {
-		prepared, source, err = CallSourcesWithTimeout(ctx, sources, searchBlockCount, prepareWith)
+		response, source, err = prepare()
 	}
 	if err != nil {
 		return nil, source, err
 	}
-	statement.ThroughHeight, statement.MemberCount, statement.MembersRoot = prepared.ThroughHeight, prepared.MemberCount, prepared.MembersRoot
-	return prepared.provenMembers, source, nil
+	prepared := response.GetClaim()
+	statement.ThroughHeight, statement.MemberCount = prepared.GetScope().GetThroughHeight(), prepared.GetMemberCount()
+	statement.MembersRoot, err = hexfield.ParseHash("members_root", prepared.GetMembersRoot())
+	return response.GetProvenMembers(), source, err
+}
+
+// checkPreparation returns an error unless response is a valid answer to request, which is about scope.
+func checkPreparation(scope claim.Scope, request *bcrv1.PrepareClaimRequest, response *bcrv1.PrepareClaimResponse, requiredPositions []claim.Bound) error {
+	prepared, err := claim.FromProto(response.GetClaim())
+	if err != nil {
+		return fmt.Errorf("the source returned an invalid claim: %w", err)
+	}
+	if prepared.ThroughHeight < scope.FromHeight || prepared.ThroughHeight > scope.ThroughHeight {
+		return fmt.Errorf("the source returned through_height %d, outside the requested range", prepared.ThroughHeight)
+	}
+	if response.GetMemberBlocks() != nil && request.GetMinMembersInParts() == 0 {
+		return errors.New("the source returned member_blocks, although min_members_in_parts is 0")
+	}
+	prepared.FromHeight = scope.FromHeight
+	return checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
 }
 
 func isSourceBusyOrBehind(err error) bool {

@@ -52,13 +52,15 @@ func NewHTTPClient(caCertificate string) (*http.Client, error) {
 // maxSourceResponseBytes has the methods of a source whose responses can be large.
 var maxSourceResponseBytes = map[string]int64{
 	"GetBlocks": maxResponseBytes, "GetHeaders": 16 << 20, "PrepareClaim": 16 << 20, "ProveEvents": 16 << 20, "FindOmissions": 16 << 20,
-	"BatchPrepareClaims": 16 << 20, "BatchProveEvents": 16 << 20,
+	"BatchPrepareClaims": 16 << 20, "BatchProveEvents": 16 << 20, "ProveMembers": 16 << 20, "BatchProveMembers": 16 << 20,
 }
 
 // newSourceClient returns a client that bounds the memory of each response, before and after its decoding.
-func newSourceClient(httpClient connect.HTTPClient, url string) bcrv1connect.SourceServiceClient {
-	limited := responselimit.NewClient(progressClient{httpClient}, maxSourceResponseBytes)
-	return newBatchingSource(bcrv1connect.NewSourceServiceClient(limited, url, WithDefaults(), connect.WithCodec(protosize.Responses)))
+func newSourceClient(httpClient connect.HTTPClient, url string) *batchingSource {
+	limited, options := responselimit.NewClient(progressClient{httpClient}, maxSourceResponseBytes), connect.WithClientOptions(WithDefaults(), connect.WithCodec(protosize.Responses))
+	source := newBatchingSource(bcrv1connect.NewSourceServiceClient(limited, url, options))
+	source.parts = newPartProver(bcrv1connect.NewShardServiceClient(limited, url, options))
+	return source
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)

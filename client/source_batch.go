@@ -3,16 +3,23 @@ package client
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-// maxSourceBatchBytes leaves space for the largest call in a request to a source.
-const maxSourceBatchBytes = 512 << 10
+const (
+	// maxSourceBatchBytes leaves space for the largest call in a request to a source.
+	maxSourceBatchBytes = 512 << 10
+	// maxLonePreparations is below the number of calls that a source runs at once. The others wait in order, which costs the source
+	// neither a connection nor a refusal, and lets no claim starve.
+	maxLonePreparations = 96
+)
 
 type preparationBatch = batch[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
 
@@ -20,12 +27,14 @@ type preparationBatch = batch[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResp
 type batchingSource struct {
 	bcrv1connect.SourceServiceClient
 	preparations batcher[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
+	loneSlots    *semaphore.Weighted
+	parts        *partProver
 }
 
 func newBatchingSource(service bcrv1connect.SourceServiceClient) *batchingSource {
-	source := &batchingSource{SourceServiceClient: service}
+	source := &batchingSource{SourceServiceClient: service, loneSlots: semaphore.NewWeighted(maxLonePreparations)}
 	source.preparations.maxCallCount, source.preparations.fullBytes = multiplex.MaxPreparedClaims, maxSourceBatchBytes
-	source.preparations.send = source.sendBatch
+	source.preparations.send, source.preparations.maxDelay = source.sendBatch, maxSourceBatchDelay
 	return source
 }
 
@@ -38,6 +47,10 @@ func (s *batchingSource) PrepareClaim(ctx context.Context, request *bcrv1.Prepar
 			return response, nil
 		}
 	}
+	if err := s.loneSlots.Acquire(ctx, 1); err != nil {
+		return nil, apierror.New(apierror.Unavailable, "wait for earlier calls of the source: %v", err)
+	}
+	defer s.loneSlots.Release(1)
 	return s.SourceServiceClient.PrepareClaim(ctx, request)
 }
 

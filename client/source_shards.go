@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,6 +12,10 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
+
+// maxForwardingShards bounds the other shards that are asked last about a subject. They only forward to its shard, so they help if
+// the caller's own route is broken, and otherwise multiply the work of a slow source.
+const maxForwardingShards = 2
 
 // shardDirectory is the client of a source, and remembers the shards that it names. A set believes only its most preferred
 // source: a borrower cannot tell what a source leaves out, so a fallback must not be able to promote itself.
@@ -27,32 +32,86 @@ type shardList struct {
 // GetSource implements SourceService. SourceSet.CheckURLs calls it at the first use of a set, so later claims find their shard.
 func (d *shardDirectory) GetSource(ctx context.Context, request *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
 	response, err := d.SourceServiceClient.GetSource(ctx, request)
-	if err == nil {
-		d.shards.Store(&shardList{response.GetShardCount(), response.GetShardUrlHashes()})
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	listed := &shardList{response.GetShardCount(), response.GetShardUrlHashes()}
+	if known := d.shards.Load(); known == nil || known.shardCount != listed.shardCount || !slices.Equal(known.urlHashes, listed.urlHashes) {
+		d.shards.Store(listed)
+	}
+	return response, nil
 }
 
-// selectShardOf returns a view of s that prefers the replicas of the shard of subject, which saves the source a call to that shard.
-func (s *SourceSet) selectShardOf(subject *common.Address) *SourceSet {
+// findShard returns the shard that source serves, if it is listed.
+func (l *shardList) findShard(source Source) (shardIndex uint32, isListed bool) {
+	listIndex := slices.Index(l.urlHashes, source.urlHash)
+	return uint32(listIndex) % l.shardCount, listIndex >= 0
+}
+
+// shardRoutes is a SourceSet arranged by a shardList.
+type shardRoutes struct {
+	*shardList
+	// replicas has the sources of each shard. preferring has those first, and then the others that are worth asking.
+	replicas, preferring map[uint32]*SourceSet
+	// callCount counts the preparations in progress that accept parts.
+	callCount atomic.Int64
+	// partFailedAt is when a part of a claim last failed on a shard that answers nothing else either, or nil.
+	partFailedAt atomic.Pointer[time.Time]
+}
+
+// getRoutes returns nil unless s has several sources, of which the first has named shards.
+func (s *SourceSet) getRoutes() *shardRoutes {
 	if len(s.sources) < 2 {
-		return s
+		return nil
 	}
 	directory, hasDirectory := s.sources[0].SourceServiceClient.(*shardDirectory)
 	if !hasDirectory {
-		return s
+		return nil
 	}
-	shards := directory.shards.Load()
+	shards, routes := directory.shards.Load(), s.routes.Load()
 	if shards == nil || shards.shardCount == 0 {
-		return s
+		return nil
 	}
-	view, shardIndex, movedCount := SourceSet{sources: s.ListSources(), slots: s.slots}, shardhash.SelectShard(subject, shards.shardCount), 0
-	for i, source := range s.sources {
-		if listIndex := slices.Index(shards.urlHashes, source.urlHash); listIndex >= 0 && uint32(listIndex)%shards.shardCount == shardIndex {
-			copy(view.sources[movedCount+1:], view.sources[movedCount:i])
-			view.sources[movedCount] = source
-			movedCount++
+	if routes == nil || routes.shardList != shards {
+		routes = s.newRoutes(shards)
+		s.routes.Store(routes)
+	}
+	return routes
+}
+
+func (s *SourceSet) newRoutes(shards *shardList) *shardRoutes {
+	routes := &shardRoutes{shardList: shards, replicas: map[uint32]*SourceSet{}, preferring: map[uint32]*SourceSet{}}
+	for _, source := range s.sources {
+		if shardIndex, isListed := shards.findShard(source); isListed {
+			if routes.replicas[shardIndex] == nil {
+				routes.replicas[shardIndex] = &SourceSet{isForClaims: true}
+			}
+			routes.replicas[shardIndex].sources = append(routes.replicas[shardIndex].sources, source)
 		}
 	}
-	return &view
+	for preferredIndex, replicas := range routes.replicas {
+		replicas.replicaCount = len(replicas.sources)
+		view := &SourceSet{sources: replicas.ListSources(), slots: s.slots, isForClaims: true, replicaCount: replicas.replicaCount}
+		var forwarding []Source
+		for _, source := range s.sources {
+			if shardIndex, isListed := shards.findShard(source); !isListed {
+				view.sources = append(view.sources, source)
+			} else if source.onlyForwards = true; shardIndex != preferredIndex && len(forwarding) < maxForwardingShards {
+				forwarding = append(forwarding, source)
+			}
+		}
+		view.sources = append(view.sources, forwarding...)
+		routes.preferring[preferredIndex] = view
+	}
+	return routes
+}
+
+// selectClaimSources returns a view of s that prefers the replicas of the shard of subject, which saves the source a call to that shard.
+func (s *SourceSet) selectClaimSources(subject *common.Address) *SourceSet {
+	if routes := s.getRoutes(); routes != nil {
+		if view := routes.preferring[shardhash.SelectShard(subject, routes.shardCount)]; view != nil {
+			return view
+		}
+	}
+	return &SourceSet{sources: s.sources, slots: s.slots, isForClaims: true}
 }

@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -49,7 +51,7 @@ func TestOnlyFirstSourceSelectsShardOfSubject(t *testing.T) {
 		for shardhash.SelectShard(&subject, 2) != shardIndex {
 			subject[0]++
 		}
-		for _, source := range set.selectShardOf(&subject).ListSources() {
+		for _, source := range set.selectClaimSources(&subject).ListSources() {
 			order = append(order, slices.Index(urls, source.URL))
 		}
 		return order
@@ -60,5 +62,44 @@ func TestOnlyFirstSourceSelectsShardOfSubject(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []int{0, 2, 1, 3, 4}, listOrder(0))
-	require.Equal(t, []int{3, 4, 0, 1, 2}, listOrder(1))
+	require.Equal(t, []int{3, 4, 1, 0, 2}, listOrder(1))
+}
+
+func TestLeastBusyReplicaOfShardIsFirst(t *testing.T) {
+	set := NewSourceSet(nil, nil, nil)
+	set.replicaCount = 2
+	getFirstName := func() string { return set.orderSources(time.Now())[0].Name }
+	require.Equal(t, "1", getFirstName())
+	set.sources[0].callCount.Store(2)
+	set.sources[1].callCount.Store(1)
+	require.Equal(t, "2", getFirstName(), "the idle third source is no replica")
+	set.sources[1].health.demote(time.Minute)
+	require.Equal(t, "1", getFirstName())
+}
+
+func TestSlowClaimIsRepeatedLateIfItsSourceAnswersOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := NewSourceSet(nil, nil).selectClaimSources(nil)
+		measureCall := func() time.Duration {
+			startTime := time.Now()
+			_, _, err := CallSources(t.Context(), set, 0, func(ctx context.Context, source Source) (any, error) {
+				if source.Name == "1" {
+					<-ctx.Done()
+				}
+				return nil, ctx.Err()
+			})
+			require.NoError(t, err)
+			return time.Since(startTime)
+		}
+		require.Equal(t, minSourceHedgeDelay, measureCall())
+		time.Sleep(maxDemotion)
+		go func() {
+			for range 2 * maxSourceHedgeDelay / (minSourceHedgeDelay / 2) {
+				set.sources[0].health.recordSuccess()
+				time.Sleep(minSourceHedgeDelay / 2)
+			}
+		}()
+		require.Equal(t, maxSourceHedgeDelay, measureCall())
+		time.Sleep(2 * maxSourceHedgeDelay)
+	})
 }

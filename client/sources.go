@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
@@ -33,15 +34,23 @@ const (
 	minDemotion, maxDemotion = time.Second, 16 * time.Second
 )
 
+var errNotForwarded = apierror.New(apierror.Overloaded, "not asked, because it would forward the call to an overloaded shard")
+
 // Source is one member of a SourceSet.
 type Source struct {
 	bcrv1connect.SourceServiceClient
 	// URL is empty unless NewSources created the client. Name identifies the source without the secrets of its URL.
 	URL, Name string
 	urlHash   uint64
-	health    *sourceHealth
-	// guard is shared by the results of one call of NewSources, and is otherwise nil.
-	guard *urllist.Guard
+	// onlyForwards marks, in a result of selectClaimSources, a shard that needs the preferred one for its answer.
+	onlyForwards bool
+	health       *sourceHealth
+	// callCount counts the calls in progress, of every set that has this source.
+	callCount *atomic.Int64
+	// These are nil unless NewSources created the client. guard and membersInProgress are shared by the results of one call.
+	guard             *urllist.Guard
+	membersInProgress *semaphore.Weighted
+	parts             *partProver
 }
 
 // sourceHealth is what a SourceSet remembers of one source.
@@ -49,6 +58,7 @@ type sourceHealth struct {
 	mutex        sync.Mutex
 	demotion     time.Duration
 	demotedUntil time.Time
+	succeededAt  time.Time
 	// wrongAnswerAt is the time of the latest ReportWrongAnswer, or nil.
 	wrongAnswerAt atomic.Pointer[time.Time]
 	failureCount  atomic.Uint64
@@ -68,7 +78,13 @@ func (h *sourceHealth) demote(minDuration time.Duration) {
 func (h *sourceHealth) recordSuccess() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.demotion = 0
+	h.demotion, h.succeededAt = 0, time.Now()
+}
+
+func (h *sourceHealth) hasSucceededWithin(duration time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Since(h.succeededAt) < duration
 }
 
 func (h *sourceHealth) getRemainingDemotion(now time.Time) time.Duration {
@@ -101,12 +117,17 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 		return nil, err
 	}
 	var sources []Source
+	membersInProgress := semaphore.NewWeighted(maxMembersInProgress)
 	for _, url := range urls {
 		parsed, err := genesis.ParseURL(url)
 		if err != nil {
 			return nil, fmt.Errorf("source %w", err)
 		}
-		source := Source{SourceServiceClient: &shardDirectory{SourceServiceClient: newSourceClient(httpClient, url)}, URL: url, Name: url, urlHash: shardhash.HashURL(url)}
+		service := newSourceClient(httpClient, url)
+		source := Source{
+			SourceServiceClient: &shardDirectory{SourceServiceClient: service}, URL: url, Name: url, urlHash: shardhash.HashURL(url),
+			callCount: new(atomic.Int64), parts: service.parts, membersInProgress: membersInProgress,
+		}
 		if secret.IsPossiblySecret(url) {
 			source.Name = parsed.Scheme + "://" + parsed.Host
 		}
@@ -128,6 +149,12 @@ type SourceSet struct {
 	sources []Source
 	// slots, unless nil, bounds the concurrent calls. The wait for one does not count against a source.
 	slots chan struct{}
+	// isForClaims marks a view for the calls of claims, which are many and expensive, so that repeating the slow ones would
+	// feed an overload. It waits up to maxSourceHedgeDelay for a source that answers other calls, and demotes none for Overloaded.
+	isForClaims bool
+	// The first replicaCount sources serve one shard, and are equally trusted.
+	replicaCount int
+	routes       atomic.Pointer[shardRoutes]
 }
 
 // NewSourceSet returns the set of clients, which are in order of preference.
@@ -138,7 +165,7 @@ func NewSourceSet(clients ...bcrv1connect.SourceServiceClient) *SourceSet {
 		if !isNamed {
 			source = Source{SourceServiceClient: service, Name: fmt.Sprint(i + 1)}
 		}
-		source.health = new(sourceHealth)
+		source.health, source.callCount = new(sourceHealth), cmp.Or(source.callCount, new(atomic.Int64))
 		set.sources = append(set.sources, source)
 	}
 	return set
@@ -179,18 +206,29 @@ func CallSources[Result any](
 		set.slots <- struct{}{} // The calls that hold the slots end with the same context.
 		defer func() { <-set.slots }()
 	}
-	sources, now := set.ListSources(), time.Now()
-	slices.SortStableFunc(sources, func(a, b Source) int {
-		return cmp.Compare(a.health.getRemainingDemotion(now), b.health.getRemainingDemotion(now))
-	})
+	now := time.Now()
+	sources := set.orderSources(now)
 	results := make([]Result, len(sources))
 	hedgeDelay := minSourceHedgeDelay + time.Duration(min(blockCount, uint64(maxSourceHedgeDelay/hedgeDelayPerBlock)))*hedgeDelayPerBlock
 	mayOverlap := func(index int) bool {
+		isLate := time.Since(now) >= maxSourceHedgeDelay
+		if set.isForClaims && !isLate && sources[index-1].health.hasSucceededWithin(hedgeDelay) ||
+			sources[index].onlyForwards && (!isLate || sources[0].health.hasSucceededWithin(maxSourceHedgeDelay)) {
+			return false
+		}
 		wrongAnswerAt := sources[index].health.wrongAnswerAt.Load()
 		return wrongAnswerAt == nil || time.Since(*wrongAnswerAt) >= maxDemotion
 	}
+	var isShardOverloaded atomic.Bool
 	winnerIndex, failures := hedgeCalls(ctx, len(sources), hedgeDelay, mayOverlap, func(ctx context.Context, index int) (err error) {
-		results[index], err = call(ctx, sources[index])
+		if sources[index].onlyForwards && isShardOverloaded.Load() {
+			return errNotForwarded
+		}
+		sources[index].callCount.Add(1)
+		defer sources[index].callCount.Add(-1)
+		if results[index], err = call(ctx, sources[index]); err != nil && apierror.ReasonOf(err) == apierror.Overloaded {
+			isShardOverloaded.Store(true)
+		}
 		return err
 	})
 	if winnerIndex < 0 {
@@ -200,14 +238,31 @@ func CallSources[Result any](
 		return result, Source{}, joinFailures(sources, failures)
 	}
 	for i, source := range sources[:winnerIndex] {
-		if failures[i] == nil || apierror.IsRetryable(apierror.From(failures[i])) {
+		switch {
+		case set.isForClaims && apierror.ReasonOf(failures[i]) == apierror.Overloaded:
+			source.health.failureCount.Add(1)
+		case failures[i] == nil || apierror.IsRetryable(apierror.From(failures[i])):
 			source.health.demote(minDemotion)
-		} else {
+		default:
 			source.health.demote(maxDemotion)
 		}
 	}
 	sources[winnerIndex].health.recordSuccess()
 	return results[winnerIndex], sources[winnerIndex], nil
+}
+
+// orderSources returns the demoted sources last, and first the replica with the fewest calls in progress.
+func (s *SourceSet) orderSources(now time.Time) []Source {
+	sources := s.ListSources()
+	for i := 1; i < s.replicaCount; i++ {
+		if sources[i].callCount.Load() < sources[0].callCount.Load() {
+			sources[0], sources[i] = sources[i], sources[0]
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b Source) int {
+		return cmp.Compare(a.health.getRemainingDemotion(now), b.health.getRemainingDemotion(now))
+	})
+	return sources
 }
 
 // joinFailures names each source in its failure. The refusals of those that answered come first, and give the reason.
@@ -254,7 +309,12 @@ func (s *SourceSet) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClai
 	if text := request.GetClaim().GetScope().GetSubject(); text != "" {
 		subject = new(common.HexToAddress(text)) // Any source refuses a malformed one.
 	}
-	return callMethod(ctx, s.selectShardOf(subject), searchBlockCount, Source.PrepareClaim, request)
+	response, _, err := s.prepareInParts(ctx, request, func(request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, Source, error) {
+		return CallSources(ctx, s.selectClaimSources(subject), searchBlockCount, func(ctx context.Context, source Source) (*bcrv1.PrepareClaimResponse, error) {
+			return source.PrepareClaim(ctx, request)
+		})
+	})
+	return response, err
 }
 
 // BatchPrepareClaims implements SourceService.

@@ -1,4 +1,4 @@
-// Package multiplex holds the limits of RegistryService.Multiplex and the batches of SourceService, on which clients and servers
+// Package multiplex holds the limits of RegistryService.Multiplex and of the batches of a source, on which clients and servers
 // must agree.
 package multiplex
 
@@ -13,4 +13,10 @@ const (
 	MaxPreparedClaims = 32
 	// MaxProvedEvents bounds the requests of BatchProveEvents.
 	MaxProvedEvents = 64
+	// MaxShardQueries bounds the requests in a batch of ShardService.
+	MaxShardQueries = 64
+	// MaxPartMembers bounds the members of one request of BatchProveMembers.
+	MaxPartMembers = 1 << 10
+	// MaxBatchMembers bounds those of all its requests.
+	MaxBatchMembers = 1 << 13
 )

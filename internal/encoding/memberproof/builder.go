@@ -68,26 +68,18 @@ func (b *Builder) addMember(event *ledger.Event) {
 
 // Append adds the members of others, whose blocks must follow those of b in order.
 func (b *Builder) Append(others ...*Builder) {
-	parts := make([]Part, 0, 1)
-	for _, other := range others {
-		parts = append(parts, other.GetPart())
-	}
-	b.Reserve(parts)
-	for _, part := range parts {
-		b.members = append(b.members, part.members...)
-		b.eventCounts = append(b.eventCounts, part.eventCounts...)
-		b.proofs = append(b.proofs, part.proofs...)
-		b.leaves = append(b.leaves, part.leaves...)
-	}
-}
-
-// Reserve allocates the memory for the members of parts at once. Growing by steps would copy megabytes several times.
-func (b *Builder) Reserve(parts []Part) {
 	var memberBytes, proofBytes, leafCount int
-	for _, part := range parts {
-		memberBytes, proofBytes, leafCount = memberBytes+len(part.members), proofBytes+len(part.proofs), leafCount+len(part.leaves)
+	for _, other := range others {
+		memberBytes, proofBytes, leafCount = memberBytes+len(other.members), proofBytes+len(other.proofs), leafCount+len(other.leaves)
 	}
+	// Growing by steps would copy megabytes several times.
 	b.members, b.proofs, b.leaves = slices.Grow(b.members, memberBytes), slices.Grow(b.proofs, proofBytes), slices.Grow(b.leaves, leafCount)
+	for _, other := range others {
+		b.members = append(b.members, other.members...)
+		b.eventCounts = append(b.eventCounts, other.eventCounts...)
+		b.proofs = append(b.proofs, other.proofs...)
+		b.leaves = append(b.leaves, other.leaves...)
+	}
 }
 
 // MemberCount returns the number of members added.
@@ -98,22 +90,28 @@ func (b *Builder) MembersRoot() common.Hash { return merkle.ComputeRoot(slices.C
 
 // ProvenMembers encodes the members added, in the packed form.
 func (b *Builder) ProvenMembers() claim.ProvenMembers {
-	if len(b.leaves) == 0 {
-		return nil
-	}
-	return b.encodeSections(uint32(len(b.leaves)), b.members)
+	return encodeSections(b.members, len(b.leaves), false, b.eventCounts, b.proofs)
 }
 
 // CompressedMembers is ProvenMembers in the compressed form, which v0.2.0 does not accept.
 func (b *Builder) CompressedMembers() claim.ProvenMembers {
-	if len(b.leaves) == 0 {
-		return nil
-	}
-	body := bodycodec.CompressMembers(b.members)
-	return b.encodeSections(bodycodec.CompressedFlag|uint32(len(body)), body)
+	return encodeSections(b.members, len(b.leaves), true, b.eventCounts, b.proofs)
+}
+
+// BuildProof returns the members added, in either form. b must be reset before its next use.
+func (b *Builder) BuildProof(isCompressed bool) Proof {
+	return Proof{encodeSections(b.members, len(b.leaves), isCompressed, b.eventCounts, b.proofs), uint32(len(b.leaves)), merkle.ComputeRoot(b.leaves)}
 }
 
 // encodeSections uses bytes.Join, which unlike slices.Concat does not clear its result first.
-func (b *Builder) encodeSections(prefix uint32, members []byte) claim.ProvenMembers {
-	return bytes.Join([][]byte{binary.BigEndian.AppendUint32(nil, prefix), members, b.eventCounts, b.proofs}, nil)
+func encodeSections(members []byte, memberCount int, isCompressed bool, eventCounts []byte, multiproofs ...[]byte) claim.ProvenMembers {
+	if memberCount == 0 {
+		return nil
+	}
+	prefix := uint32(memberCount)
+	if isCompressed {
+		members = bodycodec.CompressMembers(members)
+		prefix = bodycodec.CompressedFlag | uint32(len(members))
+	}
+	return bytes.Join(append([][]byte{binary.BigEndian.AppendUint32(nil, prefix), members, eventCounts}, multiproofs...), nil)
 }

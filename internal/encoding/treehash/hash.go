@@ -60,6 +60,20 @@ func encodeLeafCount(leafCount uint32) (word common.Hash) {
 	return word
 }
 
+// CountSiblings returns the number of nodes in the multiproof of indexes.
+func CountSiblings(leafCount int, indexes []uint32) (count int) {
+	if len(indexes) != 1 {
+		VisitSiblings(leafCount, indexes, func(int, int) { count++ })
+		return count
+	}
+	for index, width := int(indexes[0]), leafCount; width > 1; index, width = index/2, (width+1)/2 {
+		if index^1 < width {
+			count++
+		}
+	}
+	return count
+}
+
 // VisitSiblings visits the position of each node of the multiproof of indexes. The leaves have depth 0.
 func VisitSiblings(leafCount int, indexes []uint32, visit func(depth, index int)) {
 	known := append(make([]uint32, 0, 16), indexes...)

@@ -10,20 +10,21 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
+	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
-	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -35,16 +36,16 @@ import (
 type runningSource struct {
 	urls       []string
 	httpClient *http.Client
-	// services[i][j] is how client i calls URL j. There is a client for each URL, which it prefers.
-	services [][]bcrv1connect.SourceServiceClient
+	// services has a client of each URL.
+	services []bcrv1connect.SourceServiceClient
 	chain    *simulated.Chain
 	// history is the whole chain under the transfer filter of the standard mix.
 	history claim.Scope
 	// wallets has the blocks of sampled wallets, longest first.
 	wallets []sampledWallet
 	random  *rand.Rand
-	// isDirect sends each claim to the shard of its wallet.
-	isDirect bool
+	// routed, unless empty, sends the claims, as Go clients do that have all the URLs.
+	routed []*client.SourceSet
 }
 
 type sampledWallet struct {
@@ -61,21 +62,18 @@ func connectRunningSource(b *testing.B) *runningSource {
 	s.httpClient, err = client.NewHTTPClient("")
 	require.NoError(b, err)
 	b.Cleanup(s.httpClient.CloseIdleConnections)
-	for range s.urls {
-		services, err := client.NewSources(s.urls, "")
-		require.NoError(b, err)
-		if os.Getenv("BCR_BENCH_UNBATCHED") != "" { // As the TypeScript and JSON clients call.
-			for i, url := range s.urls {
-				services[i] = bcrv1connect.NewSourceServiceClient(s.httpClient, url, client.WithDefaults())
-			}
+	s.services, err = client.NewSources(s.urls, "")
+	require.NoError(b, err)
+	if os.Getenv("BCR_BENCH_UNBATCHED") != "" { // As the TypeScript and JSON clients call.
+		for i, url := range s.urls {
+			s.services[i] = bcrv1connect.NewSourceServiceClient(s.httpClient, url, client.WithDefaults())
 		}
-		s.services = append(s.services, services)
 	}
 	config, err := simulated.GetPreset("medium")
 	require.NoError(b, err)
 	s.chain, err = simulated.New(config, nil)
 	require.NoError(b, err)
-	state, err := s.services[0][0].GetSource(b.Context(), &bcrv1.GetSourceRequest{})
+	state, err := s.services[0].GetSource(b.Context(), &bcrv1.GetSourceRequest{})
 	require.NoError(b, err)
 	identity, _, err := ledger.SourceFromProto(state.GetSource())
 	require.NoError(b, err)
@@ -145,25 +143,34 @@ func (s *runningSource) sumCPUSeconds(b *testing.B) (seconds float64) {
 	return seconds
 }
 
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // measureClaims sends b.N claims to the URLs in turn, and reports the CPU time of all the source's processes.
 func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCount func(claimIndex, count int) int) {
 	requests, latencies := make([]*bcrv1.PrepareClaimRequest, b.N), make([]time.Duration, b.N)
 	for claimIndex, requestIndex := range s.random.Perm(b.N) {
 		requests[requestIndex] = s.drawRequest(b, getMemberCount(claimIndex, b.N))
 	}
-	var startedCount, memberCount atomic.Int64
+	var startedCount, memberCount, retryCount atomic.Int64
 	var callers sync.WaitGroup
-	startSeconds := s.sumCPUSeconds(b)
+	startSeconds, startClientTime := s.sumCPUSeconds(b), readCPUTime(b)
 	b.ResetTimer()
 	for range concurrency {
 		callers.Go(func() {
 			for i := int(startedCount.Add(1)) - 1; i < b.N; i = int(startedCount.Add(1)) - 1 {
-				start, urlIndex := time.Now(), uint32(i%len(s.urls))
-				if s.isDirect {
-					subject := common.HexToAddress(requests[i].GetClaim().GetScope().GetSubject())
-					urlIndex = segment.SelectShard(&subject, uint32(len(s.urls)))
+				start, service := time.Now(), s.services[i%len(s.urls)]
+				if len(s.routed) > 0 {
+					service = s.routed[i%len(s.routed)]
 				}
-				response, err := s.services[i%len(s.urls)][urlIndex].PrepareClaim(b.Context(), requests[i])
+				response, err := service.PrepareClaim(b.Context(), requests[i])
+				for backoff := (wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); apierror.IsRetryable(err) && backoff.Sleep(b.Context()) == nil; {
+					retryCount.Add(1)
+					response, err = service.PrepareClaim(b.Context(), requests[i])
+				}
 				if latencies[i] = time.Since(start); !assert.NoError(b, err) {
 					return
 				}
@@ -174,18 +181,30 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 	callers.Wait()
 	slices.Sort(latencies)
 	b.ReportMetric((s.sumCPUSeconds(b)-startSeconds)*1e6/float64(b.N), "source-cpu-µs/claim")
+	b.ReportMetric(float64((readCPUTime(b)-startClientTime).Microseconds())/float64(b.N), "client-cpu-µs/claim")
 	b.ReportMetric(float64(memberCount.Load())/float64(b.N), "members/claim")
 	b.ReportMetric(latencies[b.N/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[b.N*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(latencies[b.N-1].Seconds()*1e3, "max-ms")
+	b.ReportMetric(float64(retryCount.Load())/float64(b.N), "retries/claim")
 }
 
 // BenchmarkRunningSource prepares claims through HTTP. Give it a count, such as -benchtime 20000x.
 func BenchmarkRunningSource(b *testing.B) {
 	s := connectRunningSource(b)
-	concurrency := 64 * len(s.urls)
+	const concurrency = 512
 	b.Run("mix", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
 	b.Run("empty", func(b *testing.B) { s.measureClaims(b, concurrency, func(int, int) int { return 0 }) })
 	b.Run("large", func(b *testing.B) { s.measureClaims(b, 1, func(int, int) int { return claim.MaxMembers }) })
-	s.isDirect = true
-	b.Run("direct", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
+	addClient := func() {
+		services, err := client.NewSources(s.urls, "")
+		require.NoError(b, err)
+		s.routed = append(s.routed, client.NewSourceSet(services...))
+	}
+	addClient()
+	b.Run("routed", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
+	for range 3 {
+		addClient()
+	}
+	b.Run("overload", func(b *testing.B) { s.measureClaims(b, 16*concurrency, drawMemberCount) })
 }

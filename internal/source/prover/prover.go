@@ -59,12 +59,15 @@ func (p *Prover) listLogIndexes(wholeBlock claim.Scope) ([]uint32, error) {
 // CompleteClaim finds and proves the events in the scope of statement, and sets its MemberCount and
 // MembersRoot. If there are more than claim.MaxMembers, it lowers ThroughHeight as little as it must.
 func (p *Prover) CompleteClaim(ctx context.Context, statement *claim.Claim, isCompressed bool) (claim.ProvenMembers, error) {
-	return p.CompleteBoundedClaim(ctx, statement, isCompressed, claim.MaxMembers)
+	blocks, err := p.ListMemberBlocks(ctx, statement, claim.MaxMembers)
+	if err != nil {
+		return nil, err
+	}
+	return p.ProveMemberBlocks(ctx, statement, blocks, isCompressed)
 }
 
-// CompleteBoundedClaim is CompleteClaim, except that with a maxMemberCount below claim.MaxMembers it refuses a larger scope before it
-// proves anything.
-func (p *Prover) CompleteBoundedClaim(ctx context.Context, statement *claim.Claim, isCompressed bool, maxMemberCount uint32) (claim.ProvenMembers, error) {
+// ListMemberBlocks is the first step of CompleteClaim. With a maxMemberCount below claim.MaxMembers it refuses a larger scope.
+func (p *Prover) ListMemberBlocks(ctx context.Context, statement *claim.Claim, maxMemberCount uint32) ([]index.HeightCount, error) {
 	splitBlocks, err := index.CountSplitBlocks(statement.Scope, p.listLogIndexes)
 	if err != nil {
 		return nil, err
@@ -84,20 +87,23 @@ func (p *Prover) CompleteBoundedClaim(ctx context.Context, statement *claim.Clai
 		}
 		statement.Scope, heights = statement.SelectHeights(statement.FromHeight, excess.Height-1), heights[:len(heights)-1]
 	}
-	if len(heights) == 0 {
-		statement.MemberCount, statement.MembersRoot = 0, claim.EmptyMembersRoot
-		return nil, nil
+	return heights, nil
+}
+
+// ProveMemberBlocks is the second step of CompleteClaim.
+func (p *Prover) ProveMemberBlocks(ctx context.Context, statement *claim.Claim, blocks []index.HeightCount, isCompressed bool) (_ claim.ProvenMembers, err error) {
+	proof := memberproof.Proof{MembersRoot: claim.EmptyMembersRoot}
+	if p.NeedsOtherShards(blocks) {
+		proof, err = p.gatherParts(ctx, statement.Scope, blocks, isCompressed)
+	} else if len(blocks) > 0 {
+		members := takeBuilder(&p.claimBuilders)
+		defer p.claimBuilders.Put(members)
+		if err = p.proveInParallel(ctx, members, groups.NewQuery(statement.Scope), blocks); err == nil {
+			proof = members.BuildProof(isCompressed)
+		}
 	}
-	members := takeBuilder(&p.claimBuilders)
-	defer p.claimBuilders.Put(members)
-	if err := p.proveOnShards(ctx, members, statement.Scope, heights); err != nil {
-		return nil, err
-	}
-	statement.MemberCount, statement.MembersRoot = uint32(members.MemberCount()), members.MembersRoot()
-	if isCompressed {
-		return members.CompressedMembers(), nil
-	}
-	return members.ProvenMembers(), nil
+	statement.MemberCount, statement.MembersRoot = proof.MemberCount, proof.MembersRoot
+	return proof.ProvenMembers, err
 }
 
 func (p *Prover) proveInParallel(ctx context.Context, members *memberproof.Builder, query *groups.Query, heights []index.HeightCount) error {

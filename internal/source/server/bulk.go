@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/chainpolicy"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -32,7 +33,25 @@ func (s *service) prepareClaim(ctx context.Context, request *bcrv1.PrepareClaimR
 	if err := cmp.Or(statement.CheckSealable(log.Source(), log.NextHeight()-1), s.source.CheckAttested(statement.ThroughHeight)); err != nil {
 		return nil, err
 	}
-	provenMembers, err := s.getBulkProver(ctx).CompleteBoundedClaim(ctx, &statement, request.GetCompressMembers(), maxMemberCount)
+	prover, maxListedCount := s.getBulkProver(ctx), maxMemberCount
+	acceptsParts := request.GetMinMembersInParts() > 0 && request.GetOmitTypedData() && prover.Peers != nil
+	if acceptsParts {
+		maxListedCount = claim.MaxMembers
+	}
+	blocks, err := prover.ListMemberBlocks(ctx, &statement, maxListedCount)
+	if err != nil {
+		return nil, err
+	}
+	memberCount := index.SumCounts(blocks)
+	if acceptsParts && memberCount >= uint64(request.GetMinMembersInParts()) && prover.NeedsOtherShards(blocks) {
+		// A response that a proxy cuts off after its claim must not pass for one without members.
+		statement.MemberCount, statement.MembersRoot = uint32(memberCount), common.Hash{}
+		return &bcrv1.PrepareClaimResponse{Claim: statement.ToEncodedProto(), MemberBlocks: prover.AssignOwners(blocks)}, nil
+	}
+	if memberCount > uint64(maxMemberCount) {
+		return nil, apierror.New(apierror.TooManyMembers, "the scope has more than %d events", maxMemberCount)
+	}
+	provenMembers, err := prover.ProveMemberBlocks(ctx, &statement, blocks, request.GetCompressMembers())
 	if err != nil {
 		return nil, err
 	}

@@ -7,10 +7,10 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
-	"github.com/wuyan-lending/bcr/internal/source/shard"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -42,8 +42,8 @@ func (s shardService) parseBlocks(scope *claim.Scope, request *bcrv1.ProveMember
 
 // serveBatch answers each of requests. A failure is only marked, because its caller repeats that request alone.
 func serveBatch[Request, Response any](requests []*Request, serve func(*Request) (*Response, error)) (responses []*Response, succeeded []bool, _ error) {
-	if len(requests) > shard.MaxBatchLength {
-		return nil, nil, apierror.New(apierror.LimitExceeded, "the batch has %d requests; the limit is %d", len(requests), shard.MaxBatchLength)
+	if len(requests) > multiplex.MaxShardQueries {
+		return nil, nil, apierror.New(apierror.LimitExceeded, "the batch has %d requests; the limit is %d", len(requests), multiplex.MaxShardQueries)
 	}
 	responses, succeeded = make([]*Response, len(requests)), make([]bool, len(requests))
 	for i, request := range requests {
@@ -75,15 +75,17 @@ func (s shardService) BatchListHeights(ctx context.Context, request *bcrv1.Batch
 }
 
 func (s shardService) BatchProveMembers(ctx context.Context, request *bcrv1.BatchProveMembersRequest) (*bcrv1.BatchProveMembersResponse, error) {
+	remainingCount := uint64(multiplex.MaxBatchMembers)
 	proveMembers := func(request *bcrv1.ProveMembersRequest) (*bcrv1.ProveMembersResponse, error) {
 		scope, err := claim.ScopeFromProto(request.GetScope())
 		if err != nil {
 			return nil, err
 		}
-		blocks, err := s.parseBlocks(&scope, request, shard.MaxBatchedMembers)
+		blocks, err := s.parseBlocks(&scope, request, min(multiplex.MaxPartMembers, remainingCount))
 		if err != nil {
 			return nil, err
 		}
+		remainingCount -= index.SumCounts(blocks)
 		provenMembers, err := s.prover.ProveOnCallersWorker(scope, blocks)
 		return &bcrv1.ProveMembersResponse{ProvenMembers: provenMembers}, err
 	}

@@ -3,14 +3,14 @@ package shard
 import (
 	"context"
 	"sync"
+
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 )
 
 // The limits of a batch. The measurements are in journal/source-shards.md.
 const (
-	// MaxBatchLength fits a request of the largest filters in 1 MiB.
-	MaxBatchLength = 64
-	// MaxBatchedMembers bounds a proof in a batch, so that the others wait for it less than a millisecond.
-	MaxBatchedMembers = 128
+	// maxBatchedMembers bounds a proof in a batch, so that the others wait for it less than a millisecond.
+	maxBatchedMembers = multiplex.MaxBatchMembers / multiplex.MaxShardQueries
 	// maxBatcherCalls is the number of calls in progress from which a further one waits.
 	maxBatcherCalls = 1
 )
@@ -77,7 +77,7 @@ func (b *batcher[Query, Result]) takeBatch(previousErr error) (batch []*pendingQ
 		b.waiting[0].err = previousErr
 		close(b.waiting[0].done)
 	}
-	length := min(len(b.waiting), MaxBatchLength)
+	length := min(len(b.waiting), multiplex.MaxShardQueries)
 	if batch, b.waiting = b.waiting[:length], b.waiting[length:]; length == 0 {
 		b.callCount, b.waiting = b.callCount-1, nil
 	}

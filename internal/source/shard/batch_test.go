@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
 )
 
 func TestQueriesThatWaitShareOneCall(t *testing.T) {
@@ -26,7 +28,7 @@ func TestQueriesThatWaitShareOneCall(t *testing.T) {
 			return results, nil
 		}}
 		submitAll := func() {
-			for query := range MaxBatchLength + 3 {
+			for query := range multiplex.MaxShardQueries + 3 {
 				go func() {
 					if result, err := doubler.submitQuery(t.Context(), &query); assert.Equal(t, failure, err) && err == nil {
 						assert.Equal(t, 2*query, *result)
@@ -38,7 +40,7 @@ func TestQueriesThatWaitShareOneCall(t *testing.T) {
 			synctest.Wait()
 		}
 		submitAll()
-		require.Equal(t, []int{1, MaxBatchLength, 2}, lengths)
+		require.Equal(t, []int{1, multiplex.MaxShardQueries, 2}, lengths)
 
 		lengths, failure = nil, errors.New("the shard is silent")
 		submitAll()

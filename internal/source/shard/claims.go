@@ -2,22 +2,34 @@ package shard
 
 import (
 	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/memberproof"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
+// maxLoneProofs bounds the connections to one shard that large claims need. A new one costs more than a proof, and a shard limits its
+// handshakes, so claims that each opened one would hold their slots without progress. See journal/claim-parts.md.
+const maxLoneProofs = 8
+
+// cancellationDelay lets a call finish whose client has left, because canceling it would close its connection.
+const cancellationDelay = 500 * time.Millisecond
+
 // claimBatchers has the batchers of one shard. A listing never waits for a proof.
 type claimBatchers struct {
-	listings batcher[bcrv1.ListHeightsRequest, bcrv1.ListHeightsResponse]
-	proofs   batcher[bcrv1.ProveMembersRequest, bcrv1.ProveMembersResponse]
+	listings   batcher[bcrv1.ListHeightsRequest, bcrv1.ListHeightsResponse]
+	proofs     batcher[bcrv1.ProveMembersRequest, bcrv1.ProveMembersResponse]
+	loneProofs *semaphore.Weighted
 }
 
 func (p *Peers) newClaimBatchers(shardIndex uint32) *claimBatchers {
-	batchers := new(claimBatchers)
+	batchers := &claimBatchers{loneProofs: semaphore.NewWeighted(maxLoneProofs)}
 	batchers.listings.send = func(ctx context.Context, queries []*bcrv1.ListHeightsRequest) ([]*bcrv1.ListHeightsResponse, error) {
 		response, err := CallReplicas(ctx, p, shardIndex, 0, func(ctx context.Context, url string) (*bcrv1.BatchListHeightsResponse, error) {
 			return p.servicesByURL[url].BatchListHeights(ctx, &bcrv1.BatchListHeightsRequest{Requests: queries})
@@ -58,15 +70,33 @@ func (p *Peers) ListHeightsInBatch(ctx context.Context, shardIndex uint32, scope
 	return p.batchers[shardIndex].listings.submitQuery(ctx, &bcrv1.ListHeightsRequest{Scope: scope.ToEncodedProto(), EventLimit: limit.EventCount})
 }
 
-// ProveMembers returns the events of scope in blocks, which have one owner, in the compressed form.
-func (p *Peers) ProveMembers(ctx context.Context, scope *bcrv1.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
-	request := &bcrv1.ProveMembersRequest{Scope: scope}
-	request.Heights, request.Counts = index.SplitHeightCounts(blocks)
-	if index.SumCounts(blocks) <= MaxBatchedMembers && isBatchable(ctx) {
-		if response, err := p.batchers[p.layout.SelectOwner(blocks[0].Height)].proofs.submitQuery(ctx, request); response != nil || err != nil {
-			return response.GetProvenMembers(), err
+// ProveMembers returns the answer of the owner of the blocks of request.
+func (p *Peers) ProveMembers(ctx context.Context, request *bcrv1.ProveMembersRequest) (claim.ProvenMembers, error) {
+	heights := request.GetHeights()
+	if shardIndex := p.layout.SelectOwner(heights[0]); isBatchable(ctx) {
+		batchers := p.batchers[shardIndex]
+		if memberproof.SumCounts(request.GetCounts()) <= maxBatchedMembers {
+			if response, err := batchers.proofs.submitQuery(ctx, request); response != nil || err != nil {
+				return response.GetProvenMembers(), err
+			}
 		}
+		queueCtx, cancel := context.WithTimeout(ctx, QueryTimeout)
+		defer cancel()
+		if err := batchers.loneProofs.Acquire(queueCtx, 1); err != nil {
+			return nil, DescribeFailure(shardIndex, err)
+		}
+		defer batchers.loneProofs.Release(1)
+		var release func()
+		ctx, release = delayCancellation(ctx)
+		defer release()
 	}
-	response, err := callOwner(ctx, p, blocks[0].Height, uint64(len(blocks)), bcrv1connect.ShardServiceClient.ProveMembers, request)
+	response, err := callOwner(ctx, p, heights[0], uint64(len(heights)), bcrv1connect.ShardServiceClient.ProveMembers, request)
 	return response.GetProvenMembers(), err
+}
+
+// delayCancellation returns a context that ends cancellationDelay after parent, or at the call of release.
+func delayCancellation(parent context.Context) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() { time.AfterFunc(cancellationDelay, cancel) })
+	return ctx, func() { stop(); cancel() }
 }

@@ -671,7 +671,7 @@ func (x *ProveMembersResponse) GetProvenMembers() []byte {
 
 type BatchProveMembersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 64, of at most 128 members each.
+	// At most 64, of at most 1,024 members each and 8,192 in all.
 	Requests      []*ProveMembersRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -360,8 +360,10 @@ type PrepareClaimRequest struct {
 	CompressMembers bool `protobuf:"varint,3,opt,name=compress_members,json=compressMembers,proto3" json:"compress_members,omitempty"`
 	// Leaves claim_id and typed_data_json empty, for a caller that computes the digest itself.
 	OmitTypedData bool `protobuf:"varint,4,opt,name=omit_typed_data,json=omitTypedData,proto3" json:"omit_typed_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless it is 0, a shard may answer with member_blocks if the claim has at least this many members. It needs omit_typed_data.
+	MinMembersInParts uint32 `protobuf:"varint,5,opt,name=min_members_in_parts,json=minMembersInParts,proto3" json:"min_members_in_parts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PrepareClaimRequest) Reset() {
@@ -422,6 +424,13 @@ func (x *PrepareClaimRequest) GetOmitTypedData() bool {
 	return false
 }
 
+func (x *PrepareClaimRequest) GetMinMembersInParts() uint32 {
+	if x != nil {
+		return x.MinMembersInParts
+	}
+	return 0
+}
+
 type PrepareClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The completed claim. If the scope has more than 10,000 events, through_height is lowered to a block
@@ -431,6 +440,9 @@ type PrepareClaimResponse struct {
 	ProvenMembers []byte `protobuf:"bytes,3,opt,name=proven_members,json=provenMembers,proto3" json:"proven_members,omitempty"`
 	// The argument of eth_signTypedData_v4.
 	TypedDataJson string `protobuf:"bytes,4,opt,name=typed_data_json,json=typedDataJson,proto3" json:"typed_data_json,omitempty"`
+	// If present, it replaces proven_members and claim.members_root. The caller computes those from the responses of
+	// ShardService.ProveMembers.
+	MemberBlocks  *MemberBlocks `protobuf:"bytes,5,opt,name=member_blocks,json=memberBlocks,proto3" json:"member_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +505,76 @@ func (x *PrepareClaimResponse) GetTypedDataJson() string {
 	return ""
 }
 
+func (x *PrepareClaimResponse) GetMemberBlocks() *MemberBlocks {
+	if x != nil {
+		return x.MemberBlocks
+	}
+	return nil
+}
+
+// MemberBlocks has an element in each list for each block with a member, in ascending order.
+type MemberBlocks struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Heights []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// The number of members in the block.
+	Counts []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// The shard that proves them.
+	ShardIndexes  []uint32 `protobuf:"varint,3,rep,packed,name=shard_indexes,json=shardIndexes,proto3" json:"shard_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberBlocks) Reset() {
+	*x = MemberBlocks{}
+	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberBlocks) ProtoMessage() {}
+
+func (x *MemberBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberBlocks.ProtoReflect.Descriptor instead.
+func (*MemberBlocks) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MemberBlocks) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *MemberBlocks) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *MemberBlocks) GetShardIndexes() []uint32 {
+	if x != nil {
+		return x.ShardIndexes
+	}
+	return nil
+}
+
 type BatchPrepareClaimsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32.
@@ -503,7 +585,7 @@ type BatchPrepareClaimsRequest struct {
 
 func (x *BatchPrepareClaimsRequest) Reset() {
 	*x = BatchPrepareClaimsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	mi := &file_bcr_v1_source_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +597,7 @@ func (x *BatchPrepareClaimsRequest) String() string {
 func (*BatchPrepareClaimsRequest) ProtoMessage() {}
 
 func (x *BatchPrepareClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[8]
+	mi := &file_bcr_v1_source_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +610,7 @@ func (x *BatchPrepareClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPrepareClaimsRequest.ProtoReflect.Descriptor instead.
 func (*BatchPrepareClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BatchPrepareClaimsRequest) GetRequests() []*PrepareClaimRequest {
@@ -540,7 +622,7 @@ func (x *BatchPrepareClaimsRequest) GetRequests() []*PrepareClaimRequest {
 
 type BatchPrepareClaimsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In request order. A response is empty if its request has failed, or its scope has over 100 events: send that one to PrepareClaim.
+	// In request order. A response is empty if its request has failed, or needs the proofs of over 100 events: send that one to PrepareClaim.
 	Responses     []*PrepareClaimResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -548,7 +630,7 @@ type BatchPrepareClaimsResponse struct {
 
 func (x *BatchPrepareClaimsResponse) Reset() {
 	*x = BatchPrepareClaimsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[9]
+	mi := &file_bcr_v1_source_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +642,7 @@ func (x *BatchPrepareClaimsResponse) String() string {
 func (*BatchPrepareClaimsResponse) ProtoMessage() {}
 
 func (x *BatchPrepareClaimsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[9]
+	mi := &file_bcr_v1_source_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +655,7 @@ func (x *BatchPrepareClaimsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPrepareClaimsResponse.ProtoReflect.Descriptor instead.
 func (*BatchPrepareClaimsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BatchPrepareClaimsResponse) GetResponses() []*PrepareClaimResponse {
@@ -598,7 +680,7 @@ type ProveEventsRequest struct {
 
 func (x *ProveEventsRequest) Reset() {
 	*x = ProveEventsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[10]
+	mi := &file_bcr_v1_source_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +692,7 @@ func (x *ProveEventsRequest) String() string {
 func (*ProveEventsRequest) ProtoMessage() {}
 
 func (x *ProveEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[10]
+	mi := &file_bcr_v1_source_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +705,7 @@ func (x *ProveEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveEventsRequest.ProtoReflect.Descriptor instead.
 func (*ProveEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProveEventsRequest) GetScope() *Scope {
@@ -664,7 +746,7 @@ type ProveEventsResponse struct {
 
 func (x *ProveEventsResponse) Reset() {
 	*x = ProveEventsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[11]
+	mi := &file_bcr_v1_source_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +758,7 @@ func (x *ProveEventsResponse) String() string {
 func (*ProveEventsResponse) ProtoMessage() {}
 
 func (x *ProveEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[11]
+	mi := &file_bcr_v1_source_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +771,7 @@ func (x *ProveEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveEventsResponse.ProtoReflect.Descriptor instead.
 func (*ProveEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProveEventsResponse) GetProofs() []*EventProof {
@@ -709,7 +791,7 @@ type BatchProveEventsRequest struct {
 
 func (x *BatchProveEventsRequest) Reset() {
 	*x = BatchProveEventsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[12]
+	mi := &file_bcr_v1_source_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +803,7 @@ func (x *BatchProveEventsRequest) String() string {
 func (*BatchProveEventsRequest) ProtoMessage() {}
 
 func (x *BatchProveEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[12]
+	mi := &file_bcr_v1_source_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +816,7 @@ func (x *BatchProveEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchProveEventsRequest.ProtoReflect.Descriptor instead.
 func (*BatchProveEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchProveEventsRequest) GetRequests() []*ProveEventsRequest {
@@ -754,7 +836,7 @@ type BatchProveEventsResponse struct {
 
 func (x *BatchProveEventsResponse) Reset() {
 	*x = BatchProveEventsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[13]
+	mi := &file_bcr_v1_source_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +848,7 @@ func (x *BatchProveEventsResponse) String() string {
 func (*BatchProveEventsResponse) ProtoMessage() {}
 
 func (x *BatchProveEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[13]
+	mi := &file_bcr_v1_source_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +861,7 @@ func (x *BatchProveEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchProveEventsResponse.ProtoReflect.Descriptor instead.
 func (*BatchProveEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchProveEventsResponse) GetResponses() []*ProveEventsResponse {
@@ -801,7 +883,7 @@ type FindOmissionsRequest struct {
 
 func (x *FindOmissionsRequest) Reset() {
 	*x = FindOmissionsRequest{}
-	mi := &file_bcr_v1_source_proto_msgTypes[14]
+	mi := &file_bcr_v1_source_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +895,7 @@ func (x *FindOmissionsRequest) String() string {
 func (*FindOmissionsRequest) ProtoMessage() {}
 
 func (x *FindOmissionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[14]
+	mi := &file_bcr_v1_source_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +908,7 @@ func (x *FindOmissionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOmissionsRequest.ProtoReflect.Descriptor instead.
 func (*FindOmissionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FindOmissionsRequest) GetScope() *Scope {
@@ -860,7 +942,7 @@ type FindOmissionsResponse struct {
 
 func (x *FindOmissionsResponse) Reset() {
 	*x = FindOmissionsResponse{}
-	mi := &file_bcr_v1_source_proto_msgTypes[15]
+	mi := &file_bcr_v1_source_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +954,7 @@ func (x *FindOmissionsResponse) String() string {
 func (*FindOmissionsResponse) ProtoMessage() {}
 
 func (x *FindOmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_source_proto_msgTypes[15]
+	mi := &file_bcr_v1_source_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +967,7 @@ func (x *FindOmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOmissionsResponse.ProtoReflect.Descriptor instead.
 func (*FindOmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_source_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_source_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindOmissionsResponse) GetProofs() []*EventProof {
@@ -923,17 +1005,23 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"fromHeight\x12%\n" +
 	"\x0ethrough_height\x18\x02 \x01(\x04R\rthroughHeight\"+\n" +
 	"\x11GetBlocksResponse\x12\x16\n" +
-	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"\xa7\x01\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"\xd8\x01\n" +
 	"\x13PrepareClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x18\n" +
 	"\abuiltin\x18\x02 \x01(\tR\abuiltin\x12)\n" +
 	"\x10compress_members\x18\x03 \x01(\bR\x0fcompressMembers\x12&\n" +
-	"\x0fomit_typed_data\x18\x04 \x01(\bR\romitTypedData\"\xa5\x01\n" +
+	"\x0fomit_typed_data\x18\x04 \x01(\bR\romitTypedData\x12/\n" +
+	"\x14min_members_in_parts\x18\x05 \x01(\rR\x11minMembersInParts\"\xe0\x01\n" +
 	"\x14PrepareClaimResponse\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12%\n" +
 	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12&\n" +
-	"\x0ftyped_data_json\x18\x04 \x01(\tR\rtypedDataJson\"T\n" +
+	"\x0ftyped_data_json\x18\x04 \x01(\tR\rtypedDataJson\x129\n" +
+	"\rmember_blocks\x18\x05 \x01(\v2\x14.bcr.v1.MemberBlocksR\fmemberBlocks\"e\n" +
+	"\fMemberBlocks\x12\x18\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\rR\x06counts\x12#\n" +
+	"\rshard_indexes\x18\x03 \x03(\rR\fshardIndexes\"T\n" +
 	"\x19BatchPrepareClaimsRequest\x127\n" +
 	"\brequests\x18\x01 \x03(\v2\x1b.bcr.v1.PrepareClaimRequestR\brequests\"X\n" +
 	"\x1aBatchPrepareClaimsResponse\x12:\n" +
@@ -980,7 +1068,7 @@ func file_bcr_v1_source_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_source_proto_rawDescData
 }
 
-var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_bcr_v1_source_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_bcr_v1_source_proto_goTypes = []any{
 	(*GetSourceRequest)(nil),           // 0: bcr.v1.GetSourceRequest
 	(*GetSourceResponse)(nil),          // 1: bcr.v1.GetSourceResponse
@@ -990,60 +1078,62 @@ var file_bcr_v1_source_proto_goTypes = []any{
 	(*GetBlocksResponse)(nil),          // 5: bcr.v1.GetBlocksResponse
 	(*PrepareClaimRequest)(nil),        // 6: bcr.v1.PrepareClaimRequest
 	(*PrepareClaimResponse)(nil),       // 7: bcr.v1.PrepareClaimResponse
-	(*BatchPrepareClaimsRequest)(nil),  // 8: bcr.v1.BatchPrepareClaimsRequest
-	(*BatchPrepareClaimsResponse)(nil), // 9: bcr.v1.BatchPrepareClaimsResponse
-	(*ProveEventsRequest)(nil),         // 10: bcr.v1.ProveEventsRequest
-	(*ProveEventsResponse)(nil),        // 11: bcr.v1.ProveEventsResponse
-	(*BatchProveEventsRequest)(nil),    // 12: bcr.v1.BatchProveEventsRequest
-	(*BatchProveEventsResponse)(nil),   // 13: bcr.v1.BatchProveEventsResponse
-	(*FindOmissionsRequest)(nil),       // 14: bcr.v1.FindOmissionsRequest
-	(*FindOmissionsResponse)(nil),      // 15: bcr.v1.FindOmissionsResponse
-	(*SourceDescriptor)(nil),           // 16: bcr.v1.SourceDescriptor
-	(*SignedCheckpoint)(nil),           // 17: bcr.v1.SignedCheckpoint
-	(*Header)(nil),                     // 18: bcr.v1.Header
-	(*Claim)(nil),                      // 19: bcr.v1.Claim
-	(*Scope)(nil),                      // 20: bcr.v1.Scope
-	(*EventProof)(nil),                 // 21: bcr.v1.EventProof
-	(*ConfirmHeadRequest)(nil),         // 22: bcr.v1.ConfirmHeadRequest
-	(*ConfirmHeadResponse)(nil),        // 23: bcr.v1.ConfirmHeadResponse
+	(*MemberBlocks)(nil),               // 8: bcr.v1.MemberBlocks
+	(*BatchPrepareClaimsRequest)(nil),  // 9: bcr.v1.BatchPrepareClaimsRequest
+	(*BatchPrepareClaimsResponse)(nil), // 10: bcr.v1.BatchPrepareClaimsResponse
+	(*ProveEventsRequest)(nil),         // 11: bcr.v1.ProveEventsRequest
+	(*ProveEventsResponse)(nil),        // 12: bcr.v1.ProveEventsResponse
+	(*BatchProveEventsRequest)(nil),    // 13: bcr.v1.BatchProveEventsRequest
+	(*BatchProveEventsResponse)(nil),   // 14: bcr.v1.BatchProveEventsResponse
+	(*FindOmissionsRequest)(nil),       // 15: bcr.v1.FindOmissionsRequest
+	(*FindOmissionsResponse)(nil),      // 16: bcr.v1.FindOmissionsResponse
+	(*SourceDescriptor)(nil),           // 17: bcr.v1.SourceDescriptor
+	(*SignedCheckpoint)(nil),           // 18: bcr.v1.SignedCheckpoint
+	(*Header)(nil),                     // 19: bcr.v1.Header
+	(*Claim)(nil),                      // 20: bcr.v1.Claim
+	(*Scope)(nil),                      // 21: bcr.v1.Scope
+	(*EventProof)(nil),                 // 22: bcr.v1.EventProof
+	(*ConfirmHeadRequest)(nil),         // 23: bcr.v1.ConfirmHeadRequest
+	(*ConfirmHeadResponse)(nil),        // 24: bcr.v1.ConfirmHeadResponse
 }
 var file_bcr_v1_source_proto_depIdxs = []int32{
-	16, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
-	17, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	18, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
-	19, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
-	19, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
-	6,  // 5: bcr.v1.BatchPrepareClaimsRequest.requests:type_name -> bcr.v1.PrepareClaimRequest
-	7,  // 6: bcr.v1.BatchPrepareClaimsResponse.responses:type_name -> bcr.v1.PrepareClaimResponse
-	20, // 7: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
-	21, // 8: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
-	10, // 9: bcr.v1.BatchProveEventsRequest.requests:type_name -> bcr.v1.ProveEventsRequest
-	11, // 10: bcr.v1.BatchProveEventsResponse.responses:type_name -> bcr.v1.ProveEventsResponse
-	20, // 11: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
-	21, // 12: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
-	0,  // 13: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
-	2,  // 14: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
-	4,  // 15: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
-	6,  // 16: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
-	8,  // 17: bcr.v1.SourceService.BatchPrepareClaims:input_type -> bcr.v1.BatchPrepareClaimsRequest
-	10, // 18: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
-	12, // 19: bcr.v1.SourceService.BatchProveEvents:input_type -> bcr.v1.BatchProveEventsRequest
-	14, // 20: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
-	22, // 21: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
-	1,  // 22: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
-	3,  // 23: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
-	5,  // 24: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
-	7,  // 25: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
-	9,  // 26: bcr.v1.SourceService.BatchPrepareClaims:output_type -> bcr.v1.BatchPrepareClaimsResponse
-	11, // 27: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
-	13, // 28: bcr.v1.SourceService.BatchProveEvents:output_type -> bcr.v1.BatchProveEventsResponse
-	15, // 29: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
-	23, // 30: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 0: bcr.v1.GetSourceResponse.source:type_name -> bcr.v1.SourceDescriptor
+	18, // 1: bcr.v1.GetSourceResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	19, // 2: bcr.v1.GetSourceResponse.head:type_name -> bcr.v1.Header
+	20, // 3: bcr.v1.PrepareClaimRequest.claim:type_name -> bcr.v1.Claim
+	20, // 4: bcr.v1.PrepareClaimResponse.claim:type_name -> bcr.v1.Claim
+	8,  // 5: bcr.v1.PrepareClaimResponse.member_blocks:type_name -> bcr.v1.MemberBlocks
+	6,  // 6: bcr.v1.BatchPrepareClaimsRequest.requests:type_name -> bcr.v1.PrepareClaimRequest
+	7,  // 7: bcr.v1.BatchPrepareClaimsResponse.responses:type_name -> bcr.v1.PrepareClaimResponse
+	21, // 8: bcr.v1.ProveEventsRequest.scope:type_name -> bcr.v1.Scope
+	22, // 9: bcr.v1.ProveEventsResponse.proofs:type_name -> bcr.v1.EventProof
+	11, // 10: bcr.v1.BatchProveEventsRequest.requests:type_name -> bcr.v1.ProveEventsRequest
+	12, // 11: bcr.v1.BatchProveEventsResponse.responses:type_name -> bcr.v1.ProveEventsResponse
+	21, // 12: bcr.v1.FindOmissionsRequest.scope:type_name -> bcr.v1.Scope
+	22, // 13: bcr.v1.FindOmissionsResponse.proofs:type_name -> bcr.v1.EventProof
+	0,  // 14: bcr.v1.SourceService.GetSource:input_type -> bcr.v1.GetSourceRequest
+	2,  // 15: bcr.v1.SourceService.GetHeaders:input_type -> bcr.v1.GetHeadersRequest
+	4,  // 16: bcr.v1.SourceService.GetBlocks:input_type -> bcr.v1.GetBlocksRequest
+	6,  // 17: bcr.v1.SourceService.PrepareClaim:input_type -> bcr.v1.PrepareClaimRequest
+	9,  // 18: bcr.v1.SourceService.BatchPrepareClaims:input_type -> bcr.v1.BatchPrepareClaimsRequest
+	11, // 19: bcr.v1.SourceService.ProveEvents:input_type -> bcr.v1.ProveEventsRequest
+	13, // 20: bcr.v1.SourceService.BatchProveEvents:input_type -> bcr.v1.BatchProveEventsRequest
+	15, // 21: bcr.v1.SourceService.FindOmissions:input_type -> bcr.v1.FindOmissionsRequest
+	23, // 22: bcr.v1.SourceService.ConfirmHead:input_type -> bcr.v1.ConfirmHeadRequest
+	1,  // 23: bcr.v1.SourceService.GetSource:output_type -> bcr.v1.GetSourceResponse
+	3,  // 24: bcr.v1.SourceService.GetHeaders:output_type -> bcr.v1.GetHeadersResponse
+	5,  // 25: bcr.v1.SourceService.GetBlocks:output_type -> bcr.v1.GetBlocksResponse
+	7,  // 26: bcr.v1.SourceService.PrepareClaim:output_type -> bcr.v1.PrepareClaimResponse
+	10, // 27: bcr.v1.SourceService.BatchPrepareClaims:output_type -> bcr.v1.BatchPrepareClaimsResponse
+	12, // 28: bcr.v1.SourceService.ProveEvents:output_type -> bcr.v1.ProveEventsResponse
+	14, // 29: bcr.v1.SourceService.BatchProveEvents:output_type -> bcr.v1.BatchProveEventsResponse
+	16, // 30: bcr.v1.SourceService.FindOmissions:output_type -> bcr.v1.FindOmissionsResponse
+	24, // 31: bcr.v1.SourceService.ConfirmHead:output_type -> bcr.v1.ConfirmHeadResponse
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_source_proto_init() }
@@ -1059,7 +1149,7 @@ func file_bcr_v1_source_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_source_proto_rawDesc), len(file_bcr_v1_source_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
