@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -27,7 +29,9 @@ const (
 	// The writers of the parts add each block within about alignmentDelay of each other.
 	alignmentDelay       = 20 * time.Millisecond
 	maxAlignmentAttempts = 5
-	maxPartCount         = 1 << 12
+	// Hosts that copy one shard at a time all share the link of that shard.
+	maxConcurrentDownloads = 6
+	maxPartCount           = 1 << 12
 )
 
 // Part is an ordinary index directory. Shard is the zero value if only its segments tell.
@@ -69,14 +73,31 @@ func DownloadParts(ctx context.Context, directory string, peers []Peer, onProgre
 			return nil, err
 		}
 	}
+	coverages = make([]Coverage, len(parts))
+	reportPart := sumProgress(len(parts), onProgress)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentDownloads)
 	for i, part := range parts {
-		coverage, err := Download(ctx, part.Directory, peers[i], onProgress)
-		if err != nil {
-			return nil, err
-		}
-		coverages = append(coverages, coverage)
+		group.Go(func() (err error) {
+			coverages[i], err = Download(ctx, part.Directory, peers[i], func(progress Progress) { reportPart(i, progress) })
+			return err
+		})
 	}
-	return coverages, nil
+	return coverages, group.Wait()
+}
+
+// sumProgress returns a function, safe for concurrent use, that reports the sum of the latest progress of each part.
+func sumProgress(partCount int, onProgress progressFunc) func(partIndex int, progress Progress) {
+	var mutex sync.Mutex
+	var sum Progress
+	latest := make([]Progress, partCount)
+	return func(partIndex int, progress Progress) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		sum = Progress{progress.Phase, sum.Done - latest[partIndex].Done + progress.Done, sum.Total - latest[partIndex].Total + progress.Total}
+		latest[partIndex] = progress
+		onProgress.reportProgress(sum)
+	}
 }
 
 // sortShards returns peers in the order of their shards, unless those do not fit each other or the existing parts of directory.
