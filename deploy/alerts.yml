@@ -98,6 +98,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A replica has lacked sealed packs for 15 minutes.
+      - alert: BcrArchiveLagging
+        expr: min(bcr_archive_lag_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A restore from the archive would lose over 5 seconds of writes.
       - alert: BcrDiskLow
         expr: bcr_disk_available_bytes < 0.1 * bcr_disk_size_bytes or bcr_disk_available_bytes < 2 * 2 ^ 30
         for: 2m

@@ -17,6 +17,7 @@ tests:
       - {series: bcr_claims_sealed_total, values: "0+35x40"}
       - {series: bcr_raft_leader_id, values: "1x38 0 2"}
       - {series: bcr_bodies_missing, values: "0x38 3 1"}
+      - {series: bcr_archive_lag_seconds, values: "2x39 7"}
       - {series: bcr_disk_available_bytes, values: "200000000000x40"}
       - {series: bcr_tls_expiry_timestamp_seconds, values: "2700000x40"}
       - {series: bcr_snapshot_required_bytes, values: "45000000000x40"}
@@ -47,6 +48,7 @@ tests:
       - {series: bcr_claims_sealed_total, values: "0+35x40"}
       - {series: bcr_raft_leader_id, values: "0x40"}
       - {series: bcr_bodies_missing, values: "1x40"}
+      - {series: bcr_archive_lag_seconds, values: "0+60x40"}
       - {series: bcr_disk_available_bytes, values: "50000000000x40"}
       - {series: bcr_tls_expiry_timestamp_seconds, values: "2500000x40"}
       - {series: bcr_snapshot_required_bytes, values: "45000000000x40"}
@@ -66,7 +68,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 23}]
+        exp_samples: [{labels: '{}', value: 24}]
 
   # The failure is at 0 s. The checkpoint's takes the longest to detect, 31 s, so the scrape at 40 s is the first to show it.
   - name: each failed link raises its alert within a minute

@@ -13,6 +13,7 @@ func newSetArchiveCommand(flags *clusterFlags) *cobra.Command {
 		Use:   "set-archive URL",
 		Short: "Name the S3 bucket or the directory that holds the registry's archive",
 		Long: "Name the archive, which every replica and gateway must reach. They take its credentials from the AWS SDK's usual sources.\n" +
+			"It receives the log, checkpoints and every pack, from which bcr restore can reach any commit position.\n" +
 			"The URL cannot change once the archive may hold the only copy of a pack. Until then, an empty URL removes the archive.",
 		Example: "  bcr cluster set-archive 's3://bcr-archive?region=eu-west-1' --allow-eviction\n" +
 			"  bcr cluster set-archive file:///mnt/shared/bcr",

@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,7 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/node/backup"
+	"github.com/wuyan-lending/bcr/internal/node/logarchive"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -55,15 +58,19 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	config := backup.RestoreConfig{ReportProgress: progress.NewLogger("restoring")}
-	var publishedPath string
+	var publishedPath, pointTime string
 	command := &cobra.Command{
-		Use:   "restore --dir DIRECTORY FILE",
-		Short: "Restore FILE, or standard input for -, into a new cluster directory and registry epoch",
+		Use:   "restore --dir DIRECTORY FILE|ARCHIVE_URL",
+		Short: "Restore FILE, standard input for -, or an archive into a new cluster directory and registry epoch",
 		Example: `  bcr init --dir restored --source source.json --hosts bcr1,bcr2,bcr3,bcr4,bcr5
-  bcr restore --dir restored registry.backup`,
+  bcr restore --dir restored registry.backup
+  bcr restore --dir restored --genesis genesis.json --time 2027-01-10T09:30:00Z s3://bcr-archive`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			config.Path, config.Epoch = arguments[0], cmp.Or(config.Epoch, uint64(time.Now().Unix()))
+			config.Epoch = cmp.Or(config.Epoch, uint64(time.Now().Unix()))
+			if err := selectRestoreInput(&config, arguments[0], pointTime); err != nil {
+				return err
+			}
 			if publishedPath != "" {
 				published, err := genesis.Load(publishedPath)
 				if err != nil {
@@ -83,11 +90,32 @@ func newRestoreCommand() *cobra.Command {
 	flags.Uint64Var(&config.Epoch, "epoch", 0, "new registry `epoch`, above every earlier one (default: the Unix time)")
 	flags.BoolVar(&config.Freeze, "freeze", false, "start frozen, so that bcr cluster unfreeze can replace lost or faulty attestors")
 	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")
-	flags.StringVar(&publishedPath, "genesis", "", "old genesis `file`, if the backup lacks the attestors of an earlier release's unfreeze")
+	flags.StringVar(&publishedPath, "genesis", "", "old genesis `file`, for an archive, or if the backup lacks the attestors of an earlier release's unfreeze")
+	flags.Uint64Var(&config.Point.Epoch, "from-epoch", 0, "registry `epoch` to read from the archive (default: its newest)")
+	flags.Uint64Var(&config.Point.CommitIndex, "commit-index", 0, "last commit `index` to restore from the archive (default: its last)")
+	flags.StringVar(&pointTime, "time", "", "restore the archive as of this RFC 3339 `time`, to the second")
+	command.MarkFlagsMutuallyExclusive("commit-index", "time")
 	requireFlags(command, "dir")
 	serializeCommands(&config.Layout, command)
 	bindJSONFlag(command)
 	return command
+}
+
+func selectRestoreInput(config *backup.RestoreConfig, argument, pointTime string) (err error) {
+	if pointTime != "" {
+		if config.Point.Time, err = time.Parse(time.RFC3339, pointTime); err != nil {
+			return fmt.Errorf("--time is %q, expected the form 2027-01-10T09:30:00Z", pointTime)
+		}
+	}
+	switch {
+	case strings.Contains(argument, "://"):
+		config.ArchiveURL = argument
+	case config.Point != logarchive.RestorePoint{}:
+		return errors.New("--from-epoch, --commit-index and --time need the URL of an archive, because a backup file has only one commit position")
+	default:
+		config.Path = argument
+	}
+	return nil
 }
 
 func formatBackupReport(report *bcrv1.BackupReport) string {

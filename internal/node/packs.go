@@ -3,12 +3,16 @@ package node
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/backup"
+	"github.com/wuyan-lending/bcr/internal/node/logarchive"
 	"github.com/wuyan-lending/bcr/internal/node/packs"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 func (n *node) openPacks() error {
@@ -17,14 +21,29 @@ func (n *node) openPacks() error {
 		return fmt.Errorf("open the pack store: %w", err)
 	}
 	registryID := n.identity.Genesis.RegistryID
-	archiveClient := &archive.Client{RegistryID: registryID}
+	n.archive = &archive.Client{RegistryID: registryID}
 	n.packs = packs.NewService(packs.Config{
-		Store: store, State: packcore.RegistryState{Store: n.state, RegistryID: registryID}, Host: packHost{n}, Transport: n.transport, Archive: archiveClient,
+		Store: store, State: packcore.RegistryState{Store: n.state, RegistryID: registryID}, Host: packHost{n}, Transport: n.transport, Archive: n.archive,
 		Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	n.closers = append(n.closers, store, n.packs)
-	n.packWriter = packs.NewWriter(packs.WriterConfig{Transport: n.transport, Local: n.packs, Archive: archiveClient, Logger: n.config.Logger, Metrics: n.metrics})
+	n.packWriter = packs.NewWriter(packs.WriterConfig{Transport: n.transport, Local: n.packs, Archive: n.archive, Logger: n.config.Logger, Metrics: n.metrics})
 	return nil
+}
+
+func (n *node) newArchiver() *logarchive.Archiver {
+	return logarchive.New(logarchive.Config{
+		Replica: n.replica, GetView: n.state.View, Archive: n.archive, Logger: n.config.Logger, Metrics: n.metrics,
+		GetPack: func(ctx context.Context, pack registry.Pack) ([]byte, error) {
+			if content, err := n.packs.ReadLocalPack(pack); err == nil {
+				return content, nil
+			}
+			return n.packs.FetchPack(ctx, pack)
+		},
+		WriteCheckpoint: func(writer io.Writer, view *registry.View) error {
+			return backup.WriteState(writer, n.identity.Genesis, view)
+		},
+	})
 }
 
 // packHost implements packs.Host.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
@@ -31,6 +32,9 @@ func (s *Store) WriteSnapshot(writer io.Writer) error {
 	defer view.Release()
 	return view.WriteSnapshot(writer)
 }
+
+// GetApplied returns the log position that v reflects.
+func (v *View) GetApplied() statemachine.Applied { return v.applied }
 
 // WriteSnapshot writes v to writer in the form that Store.RestoreSnapshot reads.
 func (v *View) WriteSnapshot(writer io.Writer) error {

@@ -16,6 +16,8 @@ const (
 	// maxRetainedLag is how long a leader requests the log for a follower that is down or behind. It covers a restart,
 	// after which the log is far cheaper than a snapshot.
 	maxRetainedLag = 20 * time.Second
+	// localReaderID is the key of the retention of Core.RetainLog.
+	localReaderID = MaxReplicaID + 1
 )
 
 // compaction tracks which part of the log is still needed.
@@ -108,6 +110,13 @@ func (c *compaction) retainLogForRunningFollowers() {
 
 func (c *compaction) handleRetainLog(from uint64, request *pb.RetainLog) {
 	c.retentions[from] = retention{request.GetAfterIndex(), c.core.environment.Now() + retainDuration}
+}
+
+// RetainLog keeps the entries after afterIndex for retainDuration, within MaxRetainedBytes, unless the first of them is already lost.
+func (c *Core) RetainLog(afterIndex uint64) {
+	if afterIndex >= c.log.GetBase().Index {
+		c.compaction.handleRetainLog(localReaderID, &pb.RetainLog{AfterIndex: afterIndex})
+	}
 }
 
 // observeFollowerLag reports whether this replica leads followers that fell behind within maxRetainedLag, and the

@@ -10,15 +10,21 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // fixedGenesisRulesVersion is the first rules version whose replicas refuse a genesis file with another initial state.
 const fixedGenesisRulesVersion = 2
 
-// readApplied returns the last entry that the state reflects, and the membership at that entry. The first state of an
-// epoch has no membership. Jobs may call it.
-func (c *Config) readApplied() (raftlog.EntryID, *pb.Membership, error) {
-	applied, metadata := c.StateMachine.GetApplied(), &pb.AppliedMetadata{}
+// IdentifyApplied returns the last entry that a state with applied reflects.
+func IdentifyApplied(applied statemachine.Applied) (raftlog.EntryID, error) {
+	id, _, err := decodeApplied(applied)
+	return id, err
+}
+
+// decodeApplied also returns the membership at that entry. The first state of an epoch has none.
+func decodeApplied(applied statemachine.Applied) (raftlog.EntryID, *pb.Membership, error) {
+	metadata := &pb.AppliedMetadata{}
 	if err := proto.Unmarshal(applied.Metadata, metadata); err != nil {
 		return raftlog.EntryID{}, nil, fmt.Errorf("decode the metadata of applied index %d: %w", applied.Index, err)
 	}
@@ -29,7 +35,7 @@ func (c *Config) readApplied() (raftlog.EntryID, *pb.Membership, error) {
 // too new for the state stays intact, so the replica remains a witness for others while it waits for a snapshot.
 func (s *state) loadApplied() error {
 	config, log := &s.core.config, s.core.log
-	applied, membership, err := config.readApplied()
+	applied, membership, err := decodeApplied(config.StateMachine.GetApplied())
 	if err != nil {
 		return err
 	}

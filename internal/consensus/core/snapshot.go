@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
 // Snapshot is another replica's state in transit, with the entries that commit during the copy. A job reads the state,
@@ -93,7 +94,7 @@ func (i *installation) recordResult(err error) {
 	i.snapshot, i.err = nil, err
 }
 
-// ReadCommitted returns a batch of the committed entries after afterIndex, for a snapshot that this replica serves.
+// ReadCommitted returns a batch of the committed entries after afterIndex, for a snapshot that this replica serves or for the archive.
 func (c *Core) ReadCommitted(afterIndex uint64) *pb.LogChunk {
 	chunk := &pb.LogChunk{AfterIndex: afterIndex, Compacted: afterIndex < c.log.GetBase().Index}
 	if !chunk.GetCompacted() && afterIndex < c.log.CommitIndex {
@@ -174,21 +175,31 @@ func (c *Config) replayLog(snapshot Snapshot) error {
 		if chunk == nil {
 			return c.StateMachine.Sync()
 		}
-		applied, membership, err := c.readApplied()
-		if err != nil {
+		// Without a membership, recovery obtains the first one of the epoch, and then the entries.
+		if err := ApplyChunk(c.StateMachine, chunk); errors.Is(err, errNoMembership) {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		if membership == nil {
-			return nil // Recovery obtains the first membership of the epoch, and then the entries.
-		}
-		if chunk.GetAfterIndex() > applied.Index {
-			return fmt.Errorf("the entries start after index %d, but the applied index is %d", chunk.GetAfterIndex(), applied.Index)
-		}
-		entries := raftlog.EntriesFromProto(chunk.GetAfterIndex()+1, chunk.GetEntries())
-		if appliedCount := applied.Index - chunk.GetAfterIndex(); appliedCount < uint64(len(entries)) {
-			if err := (&batch{membership: membershipFromProto(membership)}).applyEntries(c.StateMachine, entries[appliedCount:]); err != nil {
-				return err
-			}
-		}
 	}
+}
+
+var errNoMembership = errors.New("the state has no membership")
+
+// ApplyChunk applies those of the committed entries in chunk that follow the applied index of machine.
+func ApplyChunk(machine statemachine.StateMachine, chunk *pb.LogChunk) error {
+	applied, membership, err := decodeApplied(machine.GetApplied())
+	switch {
+	case err != nil:
+		return err
+	case membership == nil:
+		return errNoMembership
+	case chunk.GetAfterIndex() > applied.Index:
+		return fmt.Errorf("the entries start after index %d, but the applied index is %d", chunk.GetAfterIndex(), applied.Index)
+	}
+	entries := raftlog.EntriesFromProto(chunk.GetAfterIndex()+1, chunk.GetEntries())
+	if appliedCount := applied.Index - chunk.GetAfterIndex(); appliedCount < uint64(len(entries)) {
+		return (&batch{membership: membershipFromProto(membership)}).applyEntries(machine, entries[appliedCount:])
+	}
+	return nil
 }

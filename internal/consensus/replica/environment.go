@@ -140,8 +140,6 @@ func (e *environment) serveSnapshot(ctx context.Context, from uint64, stream io.
 		return err
 	}
 	return snapshot.Serve(ctx, stream, replica.config.StateMachine, func(afterIndex uint64) (*pb.LogChunk, error) {
-		result, err := replica.callCore(ctx, func(done func(any, error)) { done(replica.core.ReadCommitted(afterIndex), nil) })
-		chunk, _ := result.(*pb.LogChunk)
-		return chunk, err
+		return replica.ReadCommitted(ctx, afterIndex)
 	})
 }

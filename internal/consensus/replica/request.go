@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -61,6 +62,16 @@ func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex statemachi
 		return 0, apierror.New(apierror.Unavailable, "the read was abandoned: %v", ctx.Err())
 	}
 }
+
+// ReadCommitted returns a batch of the committed entries after afterIndex.
+func (r *Replica) ReadCommitted(ctx context.Context, afterIndex uint64) (*pb.LogChunk, error) {
+	result, err := r.callCore(ctx, func(done func(any, error)) { done(r.core.ReadCommitted(afterIndex), nil) })
+	chunk, _ := result.(*pb.LogChunk)
+	return chunk, err
+}
+
+// RetainLog postpones the compaction of the entries after afterIndex. See core.Core.RetainLog.
+func (r *Replica) RetainLog(afterIndex uint64) { r.postEvent(func() { r.core.RetainLog(afterIndex) }) }
 
 // Vouch gives the recovery of this replica the operator's word on subject. See core.Core.Vouch.
 func (r *Replica) Vouch(ctx context.Context, subject bcrv1.VouchSubject) error {

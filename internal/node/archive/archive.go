@@ -101,7 +101,7 @@ func (b *Bucket) Initialize(ctx context.Context) error {
 	return b.Put(ctx, markerKey, []byte("This prefix holds the archive of a bcr registry. Its objects may be the only copies.\n"))
 }
 
-// Put returns nil once the object is durable. An existing one is replaced atomically, so a key must determine its content.
+// Put returns nil once the object is durable. An existing one is replaced atomically.
 func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
 	_, err := runUntilDone(ctx, func() (any, error) {
 		var file *os.File
@@ -145,6 +145,23 @@ func (b *Bucket) Get(ctx context.Context, key string, offset, size int64) ([]byt
 		return io.ReadAll(io.LimitReader(reader, size))
 	})
 	return content, describeFailure("read", key, err)
+}
+
+// List returns the names of the objects and subdirectories in directory, which ends in a slash.
+func (b *Bucket) List(ctx context.Context, directory string) ([]string, error) {
+	names, err := runUntilDone(ctx, func() (names []string, _ error) {
+		for listing := b.objects.List(&blob.ListOptions{Prefix: directory, Delimiter: "/"}); ; {
+			object, err := listing.Next(ctx)
+			if errors.Is(err, io.EOF) {
+				return names, nil
+			}
+			if err != nil {
+				return nil, err
+			}
+			names = append(names, path.Base(object.Key))
+		}
+	})
+	return names, describeFailure("list", directory, err)
 }
 
 func describeFailure(operation, key string, cause error) error {

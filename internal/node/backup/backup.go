@@ -38,6 +38,20 @@ type GetPackFunc func(context.Context, registry.Pack) ([]byte, error)
 
 // Write writes the backup stream of the registry at view.
 func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, view *registry.View, getPack GetPackFunc) error {
+	if err := WriteState(writer, document, view); err != nil {
+		return err
+	}
+	return visitPacks(view, func(pack registry.Pack) error {
+		content, err := getPack(ctx, pack)
+		if err != nil {
+			return err
+		}
+		return writeSection(writer, content)
+	})
+}
+
+// WriteState writes the part of the stream that precedes the packs. That is a checkpoint in the archive.
+func WriteState(writer io.Writer, document *genesis.Genesis, view *registry.View) error {
 	encodedGenesis, err := document.Encode()
 	if err != nil {
 		return err
@@ -48,16 +62,7 @@ func Write(ctx context.Context, writer io.Writer, document *genesis.Genesis, vie
 	if err := writeSection(writer, encodedGenesis); err != nil {
 		return err
 	}
-	if err := view.WriteSnapshot(writer); err != nil {
-		return err
-	}
-	return visitPacks(view, func(pack registry.Pack) error {
-		content, err := getPack(ctx, pack)
-		if err != nil {
-			return err
-		}
-		return writeSection(writer, content)
-	})
+	return view.WriteSnapshot(writer)
 }
 
 func visitPacks(view *registry.View, visit func(registry.Pack) error) error {

@@ -18,6 +18,8 @@ import (
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/logarchive"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
@@ -36,6 +38,9 @@ const (
 type RestoreConfig struct {
 	// Path is that of the backup file, or "-" for standard input.
 	Path string
+	// ArchiveURL replaces Path. Published then names the registry, and Point selects the commit position.
+	ArchiveURL string
+	Point      logarchive.RestorePoint
 	// Layout is a cluster directory from bcr init whose replicas have never run.
 	Layout provision.Layout
 	// Epoch is the new registry epoch. It must be above every epoch that the registry has ever had.
@@ -73,7 +78,12 @@ func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, er
 		directories = directories[:1]
 	}
 	job := restoration{RestoreConfig: config, cluster: cluster, fs: vfs.Default, directory: directories[0]}
-	if err = job.restoreFile(ctx, config.Path); err == nil {
+	if config.ArchiveURL != "" {
+		err = job.restoreArchive(ctx)
+	} else {
+		err = job.restoreFile(ctx, config.Path)
+	}
+	if err == nil {
 		err = writeManifest(directories[0])
 	}
 	if err == nil {
@@ -100,6 +110,8 @@ type restoration struct {
 	directory string
 	// version is the format version of the stream.
 	version uint32
+	// archive supplies the later entries and the packs, unless it is nil.
+	archive *logarchive.Source
 
 	// The results: the genesis of the restored registry, and a summary of its state.
 	document *genesis.Genesis
@@ -128,6 +140,28 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 	return nil
 }
 
+func (r *restoration) restoreArchive(ctx context.Context) error {
+	if r.Published == nil {
+		return errors.New("a restore from an archive needs --genesis with a genesis file of the registry")
+	}
+	bucket, err := archive.Open(ctx, r.ArchiveURL, r.Published.RegistryID)
+	if err == nil {
+		r.archive, err = logarchive.OpenSource(ctx, bucket, r.Point)
+	}
+	if err != nil {
+		return err
+	}
+	if r.Epoch <= r.archive.NewestEpoch {
+		return fmt.Errorf("registry epoch %d is not above the archive's newest epoch %d", r.Epoch, r.archive.NewestEpoch)
+	}
+	checkpoint, err := r.archive.OpenCheckpoint(ctx, r.ReportProgress)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Close()
+	return r.restoreStream(ctx, checkpoint)
+}
+
 func openInput(path string) (*os.File, error) {
 	if path == "-" {
 		return os.Stdin, nil
@@ -149,6 +183,11 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	defer func() { err = errors.Join(err, state.Close()) }()
 	if err := state.RestoreSnapshot(stream); err != nil {
 		return err
+	}
+	if r.archive != nil {
+		if err := r.archive.ReplayLog(ctx, state, r.ReportProgress); err != nil {
+			return err
+		}
 	}
 	if err := state.BeginEpoch(r.Epoch, r.Freeze); err != nil {
 		return err
@@ -214,16 +253,20 @@ func (r *restoration) restorePacks(ctx context.Context, stream io.Reader, state 
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(packWriterCount)
 	err = visitPacks(view, func(pack registry.Pack) error {
-		content, err := r.readPack(stream)
+		getContent, err := r.preparePack(ctx, stream, pack)
 		if err != nil {
 			return err
 		}
 		writers.Go(func() error {
+			content, err := getContent()
+			if err != nil {
+				return describePackFailure(pack, err)
+			}
 			verified := packcore.AssemblePack(pack, [][]byte{content})
 			if verified == nil {
 				return describePackFailure(pack, errors.New("it does not match its hash or members_root"))
 			}
-			_, err := store.MarkSealed(generation, uint64(pack.Number), []common.Hash{pack.Name})
+			_, err = store.MarkSealed(generation, uint64(pack.Number), []common.Hash{pack.Name})
 			return errors.Join(err, store.Put(packstore.PriorityClaim, packstore.Record{Name: pack.Name, Content: verified, KeepUntilIndex: uint64(view.CommitIndex())}))
 		})
 		return ctx.Err()
@@ -232,6 +275,16 @@ func (r *restoration) restorePacks(ctx context.Context, stream io.Reader, state 
 		return err
 	}
 	return errors.Join(store.SetCursor(generation, packstore.Cursor{LogID: restored.LogID, HeldNumber: uint64(restored.PackCount)}), store.FlushIndex())
+}
+
+// preparePack reads the stream at once, and leaves a download from the archive to its result, so that several can overlap.
+func (r *restoration) preparePack(ctx context.Context, stream io.Reader, pack registry.Pack) (getContent func() ([]byte, error), _ error) {
+	if r.archive != nil {
+		r.ReportProgress.Report("packs", uint64(pack.Number), 0)
+		return func() ([]byte, error) { return r.archive.GetPack(ctx, pack) }, nil
+	}
+	content, err := r.readPack(stream)
+	return func() ([]byte, error) { return content, nil }, err
 }
 
 func (r *restoration) readPack(stream io.Reader) ([]byte, error) {

@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/node/backup"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+const (
+	archiveLagSeries = "bcr_archive_lag_seconds"
+	maxArchiveLag    = 5 * time.Second
+)
+
+func (c *memoryCluster) restoreArchive(url string) (*bcrv1.BackupReport, error) {
+	layout := provision.Layout(c.t.TempDir())
+	_, err := provision.InitializeCluster(layout, provision.Config{Source: c.Genesis.Source, Attestors: c.Genesis.Attestors, Replicas: c.Genesis.Replicas, Limits: claim.DefaultLimits()})
+	require.NoError(c.t, err)
+	return backup.Restore(c.t.Context(), backup.RestoreConfig{ArchiveURL: url, Published: c.Genesis, Layout: layout, Epoch: 2, FirstReplicaOnly: true})
+}
+
+// requireArchived seals a claim with a pack, and restores it after maxArchiveLag.
+func (c *memoryCluster) requireArchived(url string) {
+	sealed := c.sealClaim(c.draftClaim(largestHistory))
+	time.Sleep(maxArchiveLag)
+	report, err := c.restoreArchive(url)
+	require.NoError(c.t, err)
+	require.Equal(c.t, sealed.GetSequence(), report.GetClaimCount())
+}
+
+func TestArchiveLosesAtMostFiveSecondsThroughTheStopOfAnyReplica(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory := t.TempDir()
+		url := "file://" + directory
+		c.sealClaim(c.draftClaim(largestHistory))
+		require.Zero(t, c.getMetric(archiveLagSeries))
+		require.NoError(t, getError(c.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: url})))
+		c.requireArchived(url)
+		for index := range c.urls {
+			c.stopReplica[index]()
+			c.requireArchived(url)
+			c.startReplica[index]()
+			time.Sleep(maxArchiveLag)
+			require.Less(t, c.getMetric(archiveLagSeries), maxArchiveLag.Seconds())
+		}
+		checkpoints, err := filepath.Glob(filepath.Join(directory, "*/epochs/1/checkpoints/*"))
+		require.NoError(t, err)
+		require.Len(t, checkpoints, 1, "each writer continues the log of the last")
+	})
+}
+
+func TestArchiveReportsAnOutageAndCatchesUp(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory, movedDirectory := t.TempDir(), filepath.Join(t.TempDir(), "moved")
+		url := "file://" + directory
+		require.NoError(t, getError(c.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: url})))
+		c.requireArchived(url)
+
+		require.NoError(t, os.Rename(directory, movedDirectory))
+		c.requireRefuted(c.sealFalseClaim(longWindowMs))
+		time.Sleep(4 * maxArchiveLag)
+		for _, replicaURL := range c.urls {
+			require.Greater(t, c.readMetric(c.httpClient, replicaURL, archiveLagSeries), 3*maxArchiveLag.Seconds())
+		}
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(movedDirectory, directory))
+		c.requireArchived(url)
+
+		packs, err := filepath.Glob(filepath.Join(directory, "*/packs/*/*"))
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(packs[0]))
+		_, err = c.restoreArchive(url)
+		require.ErrorContains(t, err, fmt.Sprint(filepath.Base(packs[0]), " in the archive"))
+	})
+}

@@ -1,0 +1,202 @@
+package logarchive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/registry"
+)
+
+const (
+	// uploadInterval separates the uploads, and also the reads and writes of the head.
+	uploadInterval = time.Second
+	// takeoverDelay is how long the head stays unchanged before the first candidate takes over. Each later one waits another uploadInterval.
+	takeoverDelay = 3 * uploadInterval / 2
+	// pollTimeout is below the time for which one request retains the log.
+	pollTimeout        = 5 * time.Second
+	failureLogInterval = 10 * time.Second
+	// defaultMinReplayBytes takes about 15 s to apply.
+	defaultMinReplayBytes = 1 << 30
+)
+
+// Replica is the part of replica.Replica that an Archiver uses.
+type Replica interface {
+	GetStatus() core.Status
+	WaitLinearizable(context.Context) (statemachine.CommitIndex, error)
+	ReadCommitted(ctx context.Context, afterIndex uint64) (*pb.LogChunk, error)
+	RetainLog(afterIndex uint64)
+}
+
+// Config configures an Archiver. MinReplayBytes and Metrics are optional.
+type Config struct {
+	Replica Replica
+	GetView func() (*registry.View, error)
+	// GetPack returns the bytes of a sealed pack, from any replica.
+	GetPack func(context.Context, registry.Pack) ([]byte, error)
+	// WriteCheckpoint writes what a restore reads from Source.OpenCheckpoint.
+	WriteCheckpoint func(io.Writer, *registry.View) error
+	Archive         *archive.Client
+	// MinReplayBytes is the least log between two checkpoints.
+	MinReplayBytes uint64
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
+}
+
+// Archiver runs on every replica and polls the head. One of them, if possible a follower, is the writer. The choice needs no
+// consensus, because the objects of two writers never conflict.
+type Archiver struct {
+	config     Config
+	codec      *codec
+	failureLog rate.Sometimes
+	// restorableMs is head.RestorableMs, or the first poll if that is 0. It is 0 without an archive.
+	restorableMs atomic.Int64
+
+	// Run owns the remaining fields. They describe the archive with target.
+	target target
+	// lastHead is the last one that this replica read or wrote, and changeTime is when it first did.
+	lastHead   head
+	changeTime time.Time
+	// upload is nil unless this replica is the writer.
+	upload *upload
+}
+
+type target struct {
+	url   string
+	epoch uint64
+}
+
+// New returns an Archiver, which does nothing while the registry has no archive.
+func New(config Config) *Archiver {
+	config.MinReplayBytes = cmp.Or(config.MinReplayBytes, defaultMinReplayBytes)
+	a := &Archiver{config: config, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bcr_archive_lag_seconds", Help: "Age of the last commit position that can be restored from the archive, or 0 without an archive.",
+	}, func() float64 { return a.GetLag().Seconds() })
+	return a
+}
+
+// GetLag returns the period whose writes a restore would lose, as far as this replica knows.
+func (a *Archiver) GetLag() time.Duration {
+	if restorableMs := a.restorableMs.Load(); restorableMs != 0 {
+		return max(time.Since(time.UnixMilli(restorableMs)), 0)
+	}
+	return 0
+}
+
+// Run returns once ctx has ended and no view is in use.
+func (a *Archiver) Run(ctx context.Context) {
+	defer a.stopUpload()
+	for wait.Sleep(ctx, uploadInterval) == nil {
+		if err := a.pollArchive(ctx); err != nil && ctx.Err() == nil {
+			a.failureLog.Do(func() { a.config.Logger.Warn("could not archive the log", "error", err) })
+		}
+	}
+}
+
+func (a *Archiver) stopUpload() {
+	if a.upload != nil {
+		a.upload.cancel()
+		<-a.upload.done
+		a.upload = nil
+	}
+}
+
+// selectTarget reports whether the registry has an archive.
+func (a *Archiver) selectTarget() bool {
+	view, err := a.config.GetView()
+	if err != nil {
+		return a.target.url != ""
+	}
+	current := target{view.GetArchive().URL, view.Epoch()}
+	if view.Release(); current != a.target {
+		a.stopUpload()
+		a.target, a.lastHead, a.changeTime = current, head{}, time.Now()
+		if a.restorableMs.Store(0); current.url != "" {
+			a.restorableMs.Store(time.Now().UnixMilli())
+		}
+	}
+	return current.url != ""
+}
+
+// pollArchive reads the head, and replaces it if this replica is or becomes the writer.
+func (a *Archiver) pollArchive(ctx context.Context) error {
+	status := a.config.Replica.GetStatus()
+	if !status.Recovered || status.Refusal != nil {
+		a.stopUpload()
+	}
+	if !status.Recovered || !a.selectTarget() {
+		return nil
+	}
+	if a.upload != nil && a.upload.hasEnded() {
+		defer a.stopUpload()
+		return a.upload.err
+	}
+	if endIndex := a.lastHead.LogEnd.Index; endIndex != 0 {
+		a.config.Replica.RetainLog(endIndex - 1) // An upload reads the term of that entry too.
+	}
+	pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	bucket, err := a.config.Archive.GetBucket(pollCtx, a.target.url)
+	if err != nil {
+		a.stopUpload() // A directory may have been unmounted.
+		return err
+	}
+	store := epochStore{bucket, a.target.epoch, a.codec}
+	var stored head
+	if err := store.getJSON(pollCtx, headKey, &stored); err != nil && !errors.Is(err, archive.ErrNotFound) && !errors.Is(err, errDamaged) {
+		return err
+	}
+	a.recordHead(stored)
+	switch {
+	case a.upload != nil && a.upload.shouldYield(status, stored.WriterID):
+		a.stopUpload()
+	case a.upload == nil && status.Refusal == nil && time.Since(a.changeTime) > getTakeoverDelay(status, stored.WriterID):
+		a.upload = startUpload(ctx, &a.config, store, stored, status)
+	}
+	if a.upload == nil {
+		return nil
+	}
+	written := a.upload.getHead()
+	written.WriterID, written.WriteMs = status.ID, time.Now().UnixMilli()
+	a.recordHead(written)
+	return store.putJSON(pollCtx, headKey, written)
+}
+
+func (a *Archiver) recordHead(current head) {
+	if current != a.lastHead {
+		a.lastHead, a.changeTime = current, time.Now()
+	}
+	if current.RestorableMs != 0 {
+		a.restorableMs.Store(current.RestorableMs)
+	}
+}
+
+// getTakeoverDelay prefers the followers, whose links have capacity to spare, and puts the writer that has stopped last.
+func getTakeoverDelay(status core.Status, lastWriterID uint64) time.Duration {
+	candidates := status.Membership.GetVoters()
+	for _, demoted := range []uint64{status.LeaderID, lastWriterID} {
+		if index := slices.Index(candidates, demoted); index >= 0 {
+			candidates = append(slices.Delete(candidates, index, index+1), demoted)
+		}
+	}
+	rank := slices.Index(candidates, status.ID)
+	if rank < 0 {
+		rank = len(candidates)
+	}
+	return takeoverDelay + time.Duration(rank)*uploadInterval
+}

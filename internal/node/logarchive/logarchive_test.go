@@ -1,0 +1,244 @@
+package logarchive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+)
+
+// testLog is a Replica whose entries are ticks.
+type testLog struct {
+	Replica
+	t     *testing.T
+	state *registry.Store
+	// entries[i] has the index baseIndex+i+1. snapshots has the state after each appendTicks.
+	baseIndex uint64
+	entries   []*pb.Entry
+	snapshots map[uint64][]byte
+}
+
+func newLog(t *testing.T) *testLog {
+	state := registrytest.New(t).Store
+	metadata, err := proto.Marshal(&pb.AppliedMetadata{Term: 1, Membership: &pb.Membership{Members: []*pb.Member{{Id: 1}}}})
+	require.NoError(t, err)
+	_, err = state.Apply(nil, statemachine.Applied{Index: entriesPerGroup - 100, Metadata: metadata})
+	require.NoError(t, err)
+	log := &testLog{t: t, state: state, baseIndex: entriesPerGroup - 100, snapshots: map[uint64][]byte{}}
+	log.appendTicks(1, 1)
+	return log
+}
+
+func takeSnapshot(t *testing.T, state *registry.Store) []byte {
+	var snapshot bytes.Buffer
+	require.NoError(t, state.WriteSnapshot(&snapshot))
+	return snapshot.Bytes()
+}
+
+func (l *testLog) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) }
+
+func (l *testLog) appendTicks(term uint64, count int) (lastIndex uint64) {
+	data, err := proto.Marshal(&pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Tick{Tick: &pb.Tick{CreditMs: term}}})
+	require.NoError(l.t, err)
+	for range count {
+		l.entries = append(l.entries, &pb.Entry{Term: term, Data: data})
+	}
+	require.NoError(l.t, core.ApplyChunk(l.state, &pb.LogChunk{AfterIndex: l.baseIndex, Entries: l.entries}))
+	l.snapshots[l.getLastIndex()] = takeSnapshot(l.t, l.state)
+	return l.getLastIndex()
+}
+
+func (*testLog) WaitLinearizable(context.Context) (statemachine.CommitIndex, error) { return 0, nil }
+
+func (l *testLog) ReadCommitted(_ context.Context, afterIndex uint64) (*pb.LogChunk, error) {
+	const maxEntryCount = 7
+	if afterIndex < l.baseIndex {
+		return &pb.LogChunk{AfterIndex: afterIndex, Compacted: true}, nil
+	}
+	entries := l.entries[afterIndex-l.baseIndex:]
+	return &pb.LogChunk{AfterIndex: afterIndex, Entries: entries[:min(len(entries), maxEntryCount)]}, nil
+}
+
+// testArchive steps an upload without its timer.
+type testArchive struct {
+	t              *testing.T
+	directory      string
+	store          epochStore
+	head           head
+	minReplayBytes uint64
+	// checkpointErr fails each checkpoint.
+	checkpointErr error
+}
+
+func newArchive(t *testing.T) *testArchive {
+	directory := t.TempDir()
+	bucket, err := archive.Open(t.Context(), "file://"+directory, common.Hash{})
+	require.NoError(t, err)
+	return &testArchive{t: t, directory: directory, store: epochStore{bucket, 1, newCodec()}, minReplayBytes: defaultMinReplayBytes}
+}
+
+func (a *testArchive) uploadLog(log *testLog) {
+	u := &upload{store: a.store, head: a.head, tasks: new(errgroup.Group), config: &Config{
+		Replica: log, GetView: log.state.View, MinReplayBytes: a.minReplayBytes, Logger: slog.New(slog.DiscardHandler),
+		WriteCheckpoint: func(writer io.Writer, view *registry.View) error {
+			require.NoError(a.t, view.WriteSnapshot(writer))
+			return a.checkpointErr
+		},
+	}}
+	require.NoError(a.t, u.uploadNewestView(a.t.Context()))
+	require.ErrorIs(a.t, u.tasks.Wait(), a.checkpointErr)
+	a.head = u.getHead()
+	require.NoError(a.t, a.store.putJSON(a.t.Context(), headKey, a.head))
+}
+
+func (a *testArchive) restoreState(point RestorePoint) ([]byte, error) {
+	source, err := OpenSource(a.t.Context(), a.store.bucket, point)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := source.OpenCheckpoint(a.t.Context(), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer checkpoint.Close()
+	state := registrytest.New(a.t).Store
+	if err := state.RestoreSnapshot(checkpoint); err != nil {
+		return nil, err
+	}
+	if err := source.ReplayLog(a.t.Context(), state, nil); err != nil {
+		return nil, err
+	}
+	return takeSnapshot(a.t, state), nil
+}
+
+func (a *testArchive) requireRestored(point RestorePoint, expected []byte) {
+	a.t.Helper()
+	actual, err := a.restoreState(point)
+	require.NoError(a.t, err)
+	require.NotEmpty(a.t, expected)
+	require.Equal(a.t, expected, actual)
+}
+
+func (a *testArchive) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(a.directory, "*", a.store.getPrefix(), pattern))
+	require.NoError(a.t, err)
+	return paths
+}
+
+func TestRestoreReachesEveryPosition(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	a.minReplayBytes = 3 * minChunkCostBytes
+	a.uploadLog(log)
+	for term := range uint64(8) {
+		log.appendTicks(term+1, 11)
+		log.appendTicks(term+2, 20)
+		if earlier := a.head; term%3 == 1 { // The next writer has read an outdated head.
+			a.uploadLog(log)
+			a.head = earlier
+			log.appendTicks(term+2, 3)
+		}
+		a.uploadLog(log)
+	}
+	require.Greater(t, len(a.listFiles("checkpoints/*")), 1)
+	require.Len(t, a.listFiles("log/*"), 2)
+	for index, expected := range log.snapshots {
+		a.requireRestored(RestorePoint{CommitIndex: index}, expected)
+	}
+	a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+	_, err := a.restoreState(RestorePoint{CommitIndex: log.getLastIndex() + 1})
+	require.ErrorContains(t, err, "lacks the entries")
+	_, err = a.restoreState(RestorePoint{CommitIndex: log.baseIndex})
+	require.ErrorContains(t, err, "no complete checkpoint")
+}
+
+func TestRestoreStopsAtATime(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	a.uploadLog(log)
+	index := log.appendTicks(1, 5)
+	a.uploadLog(log)
+	pointTime := time.UnixMilli(a.head.LogEndMs)
+	time.Sleep(time.Until(pointTime.Add(time.Millisecond)))
+	log.appendTicks(1, 5)
+	a.uploadLog(log)
+	a.requireRestored(RestorePoint{Time: pointTime}, log.snapshots[index])
+	a.requireRestored(RestorePoint{Time: pointTime.Add(time.Hour)}, log.snapshots[log.getLastIndex()])
+}
+
+func TestLogAfterAGapCountsOnlyWithItsCheckpoint(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	a.uploadLog(log)
+	indexBeforeGap := log.appendTicks(1, 5)
+	a.uploadLog(log)
+	restorableMs := a.head.RestorableMs
+	log.appendTicks(1, 10)
+	log.baseIndex, log.entries, a.checkpointErr = log.baseIndex+10, log.entries[10:], io.ErrShortWrite
+	a.uploadLog(log)
+	log.appendTicks(1, 5)
+	a.uploadLog(log)
+	require.Equal(t, restorableMs, a.head.RestorableMs)
+	_, err := a.restoreState(RestorePoint{})
+	require.ErrorContains(t, err, "lacks the entries")
+	a.requireRestored(RestorePoint{CommitIndex: indexBeforeGap}, log.snapshots[indexBeforeGap])
+
+	a.checkpointErr = nil
+	a.uploadLog(log)
+	log.appendTicks(1, 5)
+	a.uploadLog(log)
+	require.Equal(t, a.head.LogEndMs, a.head.RestorableMs)
+	a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+}
+
+func TestRestoreFollowsTheLogThatAVouchKept(t *testing.T) {
+	for _, keptCount := range []int{5, 20, 40} {
+		abandoned, kept, a := newLog(t), newLog(t), newArchive(t)
+		a.uploadLog(abandoned)
+		abandoned.appendTicks(1, 20)
+		a.uploadLog(abandoned)
+		kept.appendTicks(1000, keptCount)
+		a.uploadLog(kept)
+		kept.appendTicks(1000, 3)
+		a.uploadLog(kept)
+		a.requireRestored(RestorePoint{}, kept.snapshots[kept.getLastIndex()])
+	}
+}
+
+func TestRestoreFailsAtEachMissingOrDamagedObject(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	for range 4 {
+		log.appendTicks(1, 40)
+		a.uploadLog(log)
+	}
+	paths := append(a.listFiles("*/*/*"), append(a.listFiles("checkpoints/*"), a.listFiles(headKey)...)...)
+	require.Len(t, paths, 7)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		flipped := bytes.Clone(content)
+		flipped[len(flipped)-1] ^= 1
+		for _, replacement := range [][]byte{flipped, content[:len(content)/2], {}, nil} {
+			if require.NoError(t, os.WriteFile(path, replacement, 0o600)); replacement == nil {
+				require.NoError(t, os.Remove(path))
+			}
+			_, err := a.restoreState(RestorePoint{})
+			require.Error(t, err, path)
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+}

@@ -1,0 +1,229 @@
+package logarchive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
+	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/registry"
+)
+
+// maxConcurrentReads is the number of objects that a restore downloads at once.
+const maxConcurrentReads = 32
+
+// RestorePoint selects an archived commit position. The zero value is the last one of the newest epoch.
+type RestorePoint struct {
+	Epoch uint64
+	// CommitIndex, unless it is 0, is restored exactly.
+	CommitIndex uint64
+	// Time, unless it is zero, selects the last position that a replica has seen committed by then.
+	Time time.Time
+}
+
+// Source has what a restore to one RestorePoint reads.
+type Source struct {
+	// NewestEpoch is the highest registry epoch in the archive.
+	NewestEpoch uint64
+
+	store      epochStore
+	point      RestorePoint
+	checkpoint checkpointName
+	// logEnd is that of the head. It is read only without RestorePoint.CommitIndex.
+	logEnd raftlog.EntryID
+}
+
+// OpenSource selects the newest checkpoint that does not follow point.
+func OpenSource(ctx context.Context, bucket *archive.Bucket, point RestorePoint) (*Source, error) {
+	epochs, err := listNames(ctx, bucket, epochsDirectory, func(text string) (uint64, bool) {
+		epoch, err := strconv.ParseUint(text, 10, 64)
+		return epoch, err == nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(epochs) == 0 {
+		return nil, errors.New("the archive has no log of this registry")
+	}
+	s := &Source{NewestEpoch: slices.Max(epochs), store: epochStore{bucket, cmp.Or(point.Epoch, slices.Max(epochs)), newCodec()}, point: point}
+	if point.CommitIndex == 0 {
+		var stored head
+		if err := s.store.getJSON(ctx, headKey, &stored); err != nil {
+			return nil, fmt.Errorf("%w; the archive has registry epochs %v, and --commit-index needs no head", err, epochs)
+		}
+		s.logEnd = stored.LogEnd
+	}
+	checkpoints, err := listNames(ctx, bucket, s.store.getPrefix()+checkpointsDirectory, parseCheckpointName)
+	if err != nil {
+		return nil, err
+	}
+	checkpoints = slices.DeleteFunc(checkpoints, func(name checkpointName) bool { return name.last.Index > s.getMaxIndex() || s.isTooLate(name.unixMs) })
+	if len(checkpoints) == 0 {
+		return nil, fmt.Errorf("registry epoch %d has no complete checkpoint at or before that position; the archive has epochs %v", s.store.epoch, epochs)
+	}
+	s.checkpoint = slices.MaxFunc(checkpoints, func(left, right checkpointName) int { return left.last.Compare(right.last) })
+	return s, nil
+}
+
+func (s *Source) getMaxIndex() uint64 { return cmp.Or(s.point.CommitIndex, math.MaxUint64) }
+
+func (s *Source) isTooLate(unixMs int64) bool {
+	return !s.point.Time.IsZero() && unixMs > s.point.Time.UnixMilli()
+}
+
+// downloadObjects visits the objects with keys in order.
+func (s *Source) downloadObjects(ctx context.Context, keys []string, visit func(index int, content []byte) error) error {
+	type result struct {
+		content []byte
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var reads errgroup.Group
+	defer reads.Wait() //nolint:errcheck // The errors are in the results.
+	defer cancel()
+	var pending []chan result
+	for index := range keys {
+		for len(pending) < min(maxConcurrentReads, len(keys)-index) {
+			key, results := keys[index+len(pending)], make(chan result, 1)
+			pending = append(pending, results)
+			reads.Go(func() error {
+				content, err := s.store.getObject(ctx, key)
+				results <- result{content, err}
+				return nil
+			})
+		}
+		next := <-pending[0]
+		if pending = pending[1:]; next.err != nil {
+			return next.err
+		}
+		if err := visit(index, next.content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenCheckpoint returns the stream that Config.WriteCheckpoint wrote.
+func (s *Source) OpenCheckpoint(ctx context.Context, reportProgress progress.Func) (io.ReadCloser, error) {
+	var manifest checkpointManifest
+	if err := s.store.getJSON(ctx, checkpointsDirectory+s.checkpoint.String(), &manifest); err != nil {
+		return nil, err
+	}
+	keys := make([]string, manifest.PartCount)
+	for i := range keys {
+		keys[i] = s.checkpoint.getPartKey(i)
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		writer.CloseWithError(s.downloadObjects(ctx, keys, func(index int, content []byte) error {
+			reportProgress.Report("checkpoint_parts", uint64(index), uint64(len(keys)))
+			_, err := writer.Write(content)
+			return err
+		}))
+	}()
+	return reader, nil
+}
+
+// ReplayLog advances machine from the checkpoint to the restore point. It fails rather than stop at a missing or damaged object.
+func (s *Source) ReplayLog(ctx context.Context, machine statemachine.StateMachine, reportProgress progress.Func) error {
+	err := s.replayGroups(ctx, machine, reportProgress)
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w; --commit-index %d restores the entries before that", err, machine.GetApplied().Index)
+	}
+	return err
+}
+
+func (s *Source) replayGroups(ctx context.Context, machine statemachine.StateMachine, reportProgress progress.Func) error {
+	for position := s.checkpoint.last; position.Index < s.getMaxIndex(); {
+		names, err := listNames(ctx, s.store.bucket, s.store.getPrefix()+getGroupDirectory(position.Index), parseChunkName)
+		if err != nil {
+			return err
+		}
+		chain, hasLaterChunk := s.selectChunks(names, position)
+		if len(chain) == 0 {
+			if s.point.CommitIndex == 0 && (hasLaterChunk || position.Compare(s.logEnd) >= 0) {
+				return nil
+			}
+			return fmt.Errorf("the archive lacks the entries after commit index %d, and should have them through %d", position.Index, cmp.Or(s.point.CommitIndex, s.logEnd.Index))
+		}
+		keys := make([]string, len(chain))
+		for i, name := range chain {
+			keys[i] = name.getKey()
+		}
+		err = s.downloadObjects(ctx, keys, func(index int, content []byte) (err error) {
+			reportProgress.Report("commit_index", position.Index, cmp.Or(s.point.CommitIndex, s.logEnd.Index))
+			position, err = s.applyChunk(machine, position, chain[index], content)
+			return err
+		})
+		if err == nil {
+			err = machine.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectChunks returns the objects that continue the log after position, and whether one more follows RestorePoint.Time. They can
+// overlap after a change of the writer. After a vouch the log may fork, and the branch with the higher term is the registry's.
+func (s *Source) selectChunks(names []chunkName, position raftlog.EntryID) (chain []chunkName, hasLaterChunk bool) {
+	slices.SortFunc(names, func(left, right chunkName) int { return cmp.Compare(left.after.Index, right.after.Index) })
+	for position.Index < s.getMaxIndex() {
+		var selected chunkName
+		for hasLaterChunk = false; len(names) > 0 && names[0].last.Index <= position.Index; {
+			names = names[1:]
+		}
+		for i := 0; i < len(names) && names[i].after.Index <= position.Index; i++ {
+			switch name := names[i]; {
+			case name.last.Index <= position.Index || name.last.Term < position.Term || name.after.Term > position.Term:
+			case name.after.Index == position.Index && name.after != position:
+			case s.isTooLate(name.unixMs):
+				hasLaterChunk = true
+			case name.last.Compare(selected.last) > 0:
+				selected = name
+			}
+		}
+		if selected.last.Index == 0 {
+			break
+		}
+		chain, position = append(chain, selected), selected.last
+	}
+	return chain, hasLaterChunk
+}
+
+// applyChunk returns the position that follows position.
+func (s *Source) applyChunk(machine statemachine.StateMachine, position raftlog.EntryID, name chunkName, content []byte) (raftlog.EntryID, error) {
+	chunk := new(pb.LogChunk)
+	if err := proto.Unmarshal(content, chunk); err != nil || chunk.GetAfterIndex() != name.after.Index || name.after.Index+uint64(len(chunk.GetEntries())) != name.last.Index {
+		return position, s.store.describeDamage(name.getKey(), err)
+	}
+	if appliedCount := position.Index - name.after.Index; appliedCount > 0 && chunk.GetEntries()[appliedCount-1].GetTerm() != position.Term {
+		return position, fmt.Errorf("log object %v does not continue term %d at commit index %d", name, position.Term, position.Index)
+	}
+	chunk.Entries = chunk.GetEntries()[:min(name.last.Index, s.getMaxIndex())-name.after.Index]
+	if err := core.ApplyChunk(machine, chunk); err != nil {
+		return position, err
+	}
+	return core.IdentifyApplied(machine.GetApplied())
+}
+
+// GetPack returns the object of pack, which the caller verifies.
+func (s *Source) GetPack(ctx context.Context, pack registry.Pack) ([]byte, error) {
+	return s.store.getBytes(ctx, archive.GetPackKey(pack.Name), packcodec.MaxBytes)
+}

@@ -1,0 +1,50 @@
+# The log in the archive
+
+## Problem
+
+The loss of a site lost everything since the last full backup, which takes 7 hours for each year of the worst case. The archive held only the packs that went there under load.
+The target is a loss of at most 5 s, and a restore to any commit position.
+
+## Design
+
+The package comment of `logarchive` has the objects. None of the rejected options was built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who uploads | Any follower. All poll one `head` object, and take over in rank order once it stops changing. | The leader: its link already carries four copies of the log. A lease in the log: a new command, for a choice that needs no agreement. |
+| Two writers at once | Harmless, because a name determines its entries, and a restore accepts overlaps. The lower id continues. | Conditional writes: a directory has none, and S3's clones differ. |
+| What counts as archived | A log object is written only after its packs. So whatever a restore finds, it can use. | A separate record of the archived position, which a restore would have to trust |
+| Checkpoints | The whole backup stream without packs, after as much log as the last one had bytes | Closed segments and Pebble's tables by themselves. That uploads about half as much, but ties the archive to the files' layout, and needs a second restore path. |
+| A long outage | The replicas retain up to 1 GiB of log. Beyond that the log has a gap, and a new checkpoint ends it. | Refusing writes, or a spool on disk |
+| An old cluster that still runs | Its objects are below its epoch, packs are named by hash, and nothing deletes | Fencing, which needs the old cluster to notice |
+| A vouch that gave up archived entries | Positions include the term. The writer finds the mismatch and starts a checkpoint, and a restore takes the higher term. | Indexes alone, which would splice two histories |
+
+An idle registry writes about 0.4 kB of log a second, so 1 GiB would be 2.6M objects for a restore to read. An object therefore counts as at least 32 KiB.
+
+A restore never stops silently at a missing object: it compares its position with the head, fails, and names the commit index that it could reach.
+
+## Checks
+
+On injected time, each of five replicas is stopped in turn, and a claim that is sealed just afterwards is restored 5 s later. One checkpoint serves all of those writers.
+With real processes, on a directory and on SeaweedFS, a cluster is restored to a commit index, extended, audited and archived into the same bucket, and its predecessor's epoch still restores.
+The lag under the book's load was not measured.
+
+## Seven years of the worst case, on paper
+
+| Item | Amount |
+|---|---|
+| Packs | 37 TB in up to 110M objects |
+| Log, of which positions are nearly all | About 5 TB in 220M objects, one a second |
+| Checkpoints | As much as the log, which counts as at least 32 KiB a second: about 10 TB |
+| Requests | 2.5 writes and 5 reads a second |
+| A replica | All 37 TB, because nothing is evicted yet |
+
+## What remains
+
+- **Eviction.** The writer would read each pack back and propose `VerifiedPacks`, which apply already accepts. `packcore` would treat the packs through that number as `IsArchived`, and delete
+  closed segments that hold only those, oldest first, beyond a limit. The positions, 5 TB of the state, would need the same for `appendlog` segments.
+- **A restore copies every pack** before the cluster starts. To serve sooner, `BeginEpoch` must keep the archive and mark the restored packs as archived, which is eviction.
+- A checkpoint starts again after a change of the writer, which matters from about 100 GB of state.
+- A restored cluster uploads every pack again, although the archive has them.
+- A pack that every replica has lost stops the upload, and the alert fires. A backup fails on it too.
+- Nothing reads the objects back. A scrub of the archive belongs with eviction.
