@@ -1,34 +1,35 @@
 # Prometheus alert rules for the jobs of the prometheus.yml that bcr init writes. With its intervals, each alert of the
 # bcr-links group fires within a minute of the failure. docs/monitoring.md says how to respond.
+# With several chains, each target has the label chain. Every aggregation keeps it, so a healthy chain hides no other's alert.
 groups:
   # Every replica reports each link. A replica that is cut off sees failures everywhere, so these rules take the best view.
   - name: bcr-links
     rules:
       - alert: BcrCleanBlocked
-        expr: max by (job, link) (bcr_link_blocking) == 1 and on (job) min by (job) (sum by (job, instance) (bcr_link_blocking)) > 0
+        expr: max by (chain, job, link) (bcr_link_blocking) == 1 and on (chain, job) min by (chain, job) (sum by (chain, job, instance) (bcr_link_blocking)) > 0
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: "CLEAN is blocked by the {{ $labels.link }}. bcr cluster status names the failed processes."
       - alert: BcrLinkDegraded
-        expr: min by (job, link) (bcr_link_failed_members) > 0
+        expr: min by (chain, job, link) (bcr_link_failed_members) > 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} of the {{ $labels.link }} do not work."
       - alert: BcrLinkWithoutSpare
-        expr: max by (job, link) (bcr_link_spare_members) == 0 and min by (job, link) (bcr_link_failed_members) > 0
+        expr: max by (chain, job, link) (bcr_link_spare_members) == 0 and min by (chain, job, link) (bcr_link_failed_members) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "The {{ $labels.link }} survive no further failure."
       - alert: BcrHeadOld
-        expr: min by (job) (bcr_head_age_seconds) > 1800
+        expr: min by (chain, job) (bcr_head_age_seconds) > 1800
         labels: {severity: warning}
         annotations:
           summary: The attested head is over 30 minutes old. At 1 hour, no verdict is CLEAN.
       - alert: BcrNoReplicaAnswers
-        expr: absent(bcr_link_blocking)
+        expr: group by (chain) (up{job="bcr-node"}) unless on (chain) bcr_link_blocking or absent(bcr_link_blocking) unless on () up{job="bcr-node"}
         for: 20s
         labels: {severity: critical}
         annotations:
@@ -49,30 +50,30 @@ groups:
   - name: bcr-registry
     rules:
       - alert: BcrClockStopped
-        expr: max by (job) (deriv(bcr_clock_seconds[2m])) < 0.5
+        expr: max by (chain, job) (deriv(bcr_clock_seconds[2m])) < 0.5
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The challenge clock runs at less than half of real time, so claims do not become final.
       - alert: BcrRegistryFrozen
-        expr: max by (job) (bcr_frozen) == 1
+        expr: max by (chain, job) (bcr_frozen) == 1
         labels: {severity: critical}
         annotations:
           summary: The registry is frozen until the operator names new attestors.
       - alert: BcrPolicyUpgradeOutstanding
-        expr: min by (job) (bcr_policy_upgrade_outstanding) == 1
+        expr: min by (chain, job) (bcr_policy_upgrade_outstanding) == 1
         for: 2h
         labels: {severity: warning}
         annotations:
           summary: A built-in policy has a newer version, whose added markets do not count until bcr policy upgrade.
       - alert: BcrCheckpointStale
-        expr: max by (job) (changes(bcr_checkpoint_height[20m])) == 0
+        expr: max by (chain, job) (changes(bcr_checkpoint_height[20m])) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: No checkpoint has been committed for 30 minutes.
       - alert: BcrSweepQuorumLagging
-        expr: max by (job) (bcr_sweep_lag_claims > increase(bcr_claims_sealed_total[5m]))
+        expr: max by (chain, job) (bcr_sweep_lag_claims > increase(bcr_claims_sealed_total[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -122,7 +123,7 @@ groups:
         annotations:
           summary: A replica's TLS certificate or its authority expires within 30 days.
       - alert: BcrReplicaRefusing
-        expr: sum by (job, instance) (rate(bcr_requests_total{result=~"OVERLOADED|STORAGE_FAILURE|INTERNAL"}[5m])) > 0
+        expr: sum by (chain, job, instance) (rate(bcr_requests_total{result=~"OVERLOADED|STORAGE_FAILURE|INTERNAL"}[5m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -156,7 +157,7 @@ groups:
   - name: bcr-source
     rules:
       - alert: BcrUnlistedEmitter
-        expr: time() - max by (contract) (bcr_source_unlisted_event_timestamp_seconds) < 7 * 86400
+        expr: time() - max by (chain, contract) (bcr_source_unlisted_event_timestamp_seconds) < 7 * 86400
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.contract }} is not in never-liquidated, but emitted one of its events this week."
@@ -176,25 +177,25 @@ groups:
         annotations:
           summary: A keeper cannot claim its ranges.
       - alert: BcrNoKeeperReady
-        expr: absent(bcr_keeper_ready == 1)
+        expr: group by (chain) (up{job="bcr-node"}) unless on (chain) bcr_keeper_ready == 1 or absent(bcr_keeper_ready == 1) unless on () up{job="bcr-node"}
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: No keeper is ready, so no verdict stays CLEAN.
       - alert: BcrKeeperFundsLow
-        expr: bcr_keeper_available_balance < scalar(sum(bcr_keeper_escrowed_balance))
+        expr: bcr_keeper_available_balance < on (chain) group_left () sum by (chain) (bcr_keeper_escrowed_balance)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A keeper has less available than all keepers have in escrow.
       - alert: BcrSeriesGap
-        expr: min by (series) (bcr_keeper_gap_blocks) > 0
+        expr: min by (chain, series) (bcr_keeper_gap_blocks) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "Series {{ $labels.series }} has a gap that no keeper repairs."
       - alert: BcrSeriesStalled
-        expr: max by (series) (bcr_keeper_unswept_blocks > 0 and changes(bcr_keeper_swept_height[2m]) == 0)
+        expr: max by (chain, series) (bcr_keeper_unswept_blocks > 0 and changes(bcr_keeper_swept_height[2m]) == 0)
         for: 1m
         labels: {severity: critical}
         annotations:

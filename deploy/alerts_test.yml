@@ -121,3 +121,43 @@ tests:
         eval_time: 122m
         exp_samples: [{labels: '{alertname="BcrPolicyUpgradeOutstanding"}', value: 1}]
       - {expr: 'ALERTS{alertname="BcrPolicyUpgradeOutstanding"}', eval_time: 128m, exp_samples: []}
+
+  - name: a healthy chain hides no alert of another, and raises none itself
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bcr-node", chain="ethereum"}', values: "1x40"}
+      - {series: 'bcr_link_blocking{chain="ethereum", instance="a:7401", link="sources"}', values: "0x40"}
+      - {series: 'bcr_link_failed_members{chain="ethereum", link="sources"}', values: "0x40"}
+      - {series: 'bcr_link_spare_members{chain="ethereum", link="sources"}', values: "4x40"}
+      - {series: 'bcr_head_age_seconds{chain="ethereum"}', values: "900x40"}
+      - {series: 'bcr_clock_seconds{chain="ethereum"}', values: "0+60x40"}
+      - {series: 'bcr_frozen{chain="ethereum"}', values: "0x40"}
+      - {series: 'bcr_checkpoint_height{chain="ethereum"}', values: "0+5x40"}
+      - {series: 'bcr_keeper_ready{chain="ethereum"}', values: "1x40"}
+      - {series: 'bcr_keeper_available_balance{chain="ethereum"}', values: "100x40"}
+      - {series: 'bcr_keeper_escrowed_balance{chain="ethereum"}', values: "10x40"}
+      - {series: 'bcr_keeper_gap_blocks{chain="ethereum", series="never-liquidated"}', values: "0x40"}
+      - {series: 'up{job="bcr-node", chain="base"}', values: "1x40"}
+      - {series: 'bcr_link_blocking{chain="base", instance="a:7601", link="sources"}', values: "1x40"}
+      - {series: 'bcr_link_failed_members{chain="base", link="sources"}', values: "5x40"}
+      - {series: 'bcr_link_spare_members{chain="base", link="sources"}', values: "0x40"}
+      - {series: 'bcr_head_age_seconds{chain="base"}', values: "4000x40"}
+      - {series: 'bcr_clock_seconds{chain="base"}', values: "500x40"}
+      - {series: 'bcr_frozen{chain="base"}', values: "1x40"}
+      - {series: 'bcr_checkpoint_height{chain="base"}', values: "32x40"}
+      - {series: 'bcr_keeper_ready{chain="base"}', values: "0x40"}
+      - {series: 'bcr_keeper_available_balance{chain="base"}', values: "100x40"}
+      - {series: 'bcr_keeper_escrowed_balance{chain="base"}', values: "1000x40"}
+      - {series: 'bcr_keeper_gap_blocks{chain="base", series="never-liquidated"}', values: "1x40"}
+      - {series: 'up{job="bcr-node", chain="arbitrum"}', values: "0x40"}
+    promql_expr_test:
+      - expr: count by (chain) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{chain="base"}', value: 11}, {labels: '{chain="arbitrum"}', value: 3}]
+      - expr: count by (chain, alertname) (ALERTS{alertstate="firing", alertname=~"BcrCleanBlocked|BcrNoReplicaAnswers|BcrNoKeeperReady"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{chain="base", alertname="BcrCleanBlocked"}', value: 1}
+          - {labels: '{chain="base", alertname="BcrNoKeeperReady"}', value: 1}
+          - {labels: '{chain="arbitrum", alertname="BcrNoReplicaAnswers"}', value: 1}
+          - {labels: '{chain="arbitrum", alertname="BcrNoKeeperReady"}', value: 1}
