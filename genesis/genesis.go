@@ -133,8 +133,11 @@ func (r Replica) Validate() error {
 
 // ShiftPorts returns r with offset added to the port of both addresses.
 func (r Replica) ShiftPorts(offset int) (Replica, error) {
+	if offset == 0 {
+		return r, nil
+	}
 	clientURL, err := ParseURL(r.ClientURL)
-	if err != nil || offset == 0 {
+	if err != nil {
 		return r, err
 	}
 	for _, address := range []*string{&r.PeerAddress, &clientURL.Host} {

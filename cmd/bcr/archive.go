@@ -2,6 +2,7 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -18,10 +19,11 @@ func newSetArchiveCommand(flags *clusterFlags) *cobra.Command {
 		Example: "  bcr cluster set-archive 's3://bcr-archive?region=eu-west-1' --allow-eviction\n" +
 			"  bcr cluster set-archive file:///mnt/shared/bcr",
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, arguments []string) error {
+			request := proto.CloneOf(request)
 			request.Url = arguments[0]
 			return callAdmin(command, flags, "The archive is set", bcrv1connect.AdminServiceClient.SetArchive, request)
-		},
+		}),
 	}
 	command.Flags().BoolVar(&request.AllowsEviction, "allow-eviction", false, "let the archive hold the only copy of claims' members")
 	return command

@@ -25,7 +25,7 @@ func newAuditCommand() *cobra.Command {
 			"With the operator's token, also compare the replicas' state hashes at one commit index.\n" +
 			"The exit code is 0 without a violation, 2 with one, and 1 if the audit could not be completed.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) (err error) {
 			config := audit.Config{ReportProgress: progress.NewLogger("auditing")}
 			if config.Client, err = flags.getClientConfig(); err != nil {
 				return err
@@ -51,7 +51,7 @@ func newAuditCommand() *cobra.Command {
 				return err
 			}
 			return exitError{auditViolationExitCode}
-		},
+		}),
 	}
 	flags.bindFlags(command)
 	return command

@@ -26,45 +26,52 @@ func init() {
 func newBackupCommand() *cobra.Command {
 	var flags clusterFlags
 	command := &cobra.Command{
-		Use:     "backup FILE",
-		Short:   "Copy a running registry's state and bodies to FILE, or to standard output for -",
+		Use:   "backup FILE",
+		Short: "Copy a running registry's state and bodies to FILE, or to standard output for -",
+		Long: "Copy a running registry's state and bodies to FILE, or to standard output for -.\n\n" +
+			"With several chains, FILE is a directory that gets NAME.backup for each. If some fail, the same command then saves only those.",
 		Example: "  bcr backup --genesis cluster/genesis.json --token-file cluster/operator.token registry.backup",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			registry, token, err := flags.newOperatorClient()
-			if err != nil {
-				return err
-			}
-			defer registry.Close()
-			config, err := flags.getClientConfig()
-			if err != nil {
-				return err
-			}
-			var report *bcrv1.BackupReport
-			err = writeOutput(command, arguments[0], func(output io.Writer) (err error) {
-				report, err = backup.Download(command.Context(), registry, token, output, progress.NewLogger("backing up"))
-				return cmp.Or(err, genesis.CheckRegistryID(config.RegistryID, report.GetRegistryId()))
-			})
-			if err != nil || isStandardOutput(arguments[0]) {
-				return err
-			}
-			return printResult(command, report, "Saved "+formatBackupReport(report))
-		},
+		RunE:    flags.backUpChains,
 	}
 	flags.bindFlags(command)
 	cliflag.BindForce(command)
 	return command
 }
 
+func (f *clusterFlags) saveBackup(command *cobra.Command, path, progressMessage string) error {
+	registry, token, err := f.newOperatorClient()
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	config, err := f.getClientConfig()
+	if err != nil {
+		return err
+	}
+	var report *bcrv1.BackupReport
+	err = writeOutput(command, path, func(output io.Writer) (err error) {
+		report, err = backup.Download(command.Context(), registry, token, output, progress.NewLogger(progressMessage))
+		return cmp.Or(err, genesis.CheckRegistryID(config.RegistryID, report.GetRegistryId()))
+	})
+	if err != nil || isStandardOutput(path) {
+		return err
+	}
+	return printResult(command, report, "Saved "+formatBackupReport(report))
+}
+
 func newRestoreCommand() *cobra.Command {
 	config := backup.RestoreConfig{ReportProgress: progress.NewLogger("restoring")}
-	var publishedPath, pointTime string
+	var publishedPath, pointTime, chainName string
 	command := &cobra.Command{
 		Use:   "restore --dir DIRECTORY FILE|ARCHIVE_URL",
 		Short: "Restore FILE, standard input for -, or an archive into a new cluster directory and registry epoch",
+		Long: "Restore FILE, standard input for -, or an archive into a new cluster directory and registry epoch.\n\n" +
+			"With several chains, --dir is the existing cluster directory, and FILE may be the directory that bcr backup wrote.",
 		Example: `  bcr init --dir restored --source source.json --hosts bcr1,bcr2,bcr3,bcr4,bcr5
   bcr restore --dir restored registry.backup
-  bcr restore --dir restored --genesis genesis.json --time 2027-01-10T09:30:00Z s3://bcr-archive`,
+  bcr restore --dir restored --genesis genesis.json --time 2027-01-10T09:30:00Z s3://bcr-archive
+  bcr restore --dir cluster --chain base backups`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config.Epoch = cmp.Or(config.Epoch, uint64(time.Now().Unix()))
@@ -78,6 +85,11 @@ func newRestoreCommand() *cobra.Command {
 				}
 				config.Published = published
 			}
+			if config.Layout.HasSeveralChains() {
+				return restoreChains(command, config, chainName)
+			} else if chainName != "" {
+				return fmt.Errorf("--chain needs a cluster directory with several chains, which %s is not", config.Layout)
+			}
 			report, err := backup.Restore(command.Context(), config)
 			if err != nil {
 				return err
@@ -87,6 +99,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar((*string)(&config.Layout), "dir", "", "cluster `directory` from bcr init --source whose replicas have never run (required)")
+	flags.StringVar(&chainName, "chain", "", "`name` or id of the one chain of --dir to restore (default: all)")
 	flags.Uint64Var(&config.Epoch, "epoch", 0, "new registry `epoch`, above every earlier one (default: the Unix time)")
 	flags.BoolVar(&config.Freeze, "freeze", false, "start frozen, so that bcr cluster unfreeze can replace lost or faulty attestors")
 	flags.BoolVar(&config.FirstReplicaOnly, "first-replica-only", false, "fill only the first replica's data directory, which you copy to the others")

@@ -75,7 +75,7 @@ func (f *submitFlags) submitClaims(command *cobra.Command, registry *client.Clie
 	}
 	var source bcrv1connect.SourceServiceClient = emptySource{}
 	if !f.isEmpty {
-		if source, err = f.newSource(); err != nil {
+		if source, err = f.newSource(command.Context()); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
@@ -103,37 +104,52 @@ func callAdmin[Request any, Response adminResponse](
 }
 
 // newReplicaCommand returns a command whose one argument is a replica id.
-func newReplicaCommand(use, short string, run func(command *cobra.Command, id uint64) error) *cobra.Command {
+func newReplicaCommand(flags *clusterFlags, use, short string, run func(*cobra.Command, *clusterFlags, uint64) error) *cobra.Command {
 	return &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
 		id, err := strconv.ParseUint(arguments[0], 10, 64)
 		if err != nil || id == 0 {
 			return fmt.Errorf("replica id %q is not a positive integer", arguments[0])
 		}
-		return run(command, id)
+		return flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) error { return run(command, flags, id) })(command, arguments)
 	}}
 }
 
+// addReplica makes a voter of added, which has the addresses of the first chain of --genesis.
+func (f *clusterFlags) addReplica(command *cobra.Command, added genesis.Replica) error {
+	var registryID common.Hash
+	if f.genesisPath != "" {
+		chain, err := f.loadChain()
+		if err != nil {
+			return err
+		}
+		if added, err = added.ShiftPorts(chain.PortOffset); err != nil {
+			return err
+		}
+		registryID = chain.Genesis.RegistryID
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Waiting until replica %d runs and has copied all data; bcr cluster status shows its progress.\n", added.ID)
+	err := callAdmin(command, f, fmt.Sprintf("Replica %d is a voter", added.ID), bcrv1connect.AdminServiceClient.AddReplica, &bcrv1.AddReplicaRequest{Replica: added.ToProto()})
+	if err != nil {
+		return err
+	}
+	for _, layout := range provision.FindChainLayouts(registryID, f.genesisPath, f.tokenPath) {
+		if err := provision.RecordStart(layout, added.ID); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "%s does not record the new member; make it writable, and repeat the command: %v\n", layout, err)
+		}
+	}
+	return nil
+}
+
 func newAddReplicaCommand(flags *clusterFlags) *cobra.Command {
-	added := &bcrv1.Replica{}
-	command := newReplicaCommand("add ID --peer-address HOST:PORT --client-url URL",
+	var added genesis.Replica
+	command := newReplicaCommand(flags, "add ID --peer-address HOST:PORT --client-url URL",
 		"Add a running replica as a learner, and make it a voter once it has caught up",
-		func(command *cobra.Command, id uint64) error {
-			added.Id = id
-			fmt.Fprintf(command.ErrOrStderr(), "Waiting until replica %d runs and has copied all data; bcr cluster status shows its progress.\n", id)
-			err := callAdmin(command, flags, fmt.Sprintf("Replica %d is a voter", id),
-				bcrv1connect.AdminServiceClient.AddReplica, &bcrv1.AddReplicaRequest{Replica: added})
-			if err != nil {
-				return err
-			}
-			for _, layout := range provision.FindChainLayouts([32]byte{}, flags.genesisPath, flags.tokenPath) {
-				if err := provision.RecordStart(layout, id); err != nil {
-					fmt.Fprintf(command.ErrOrStderr(), "%s does not record the new member; make it writable, and repeat the command: %v\n", layout, err)
-				}
-			}
-			return nil
+		func(command *cobra.Command, flags *clusterFlags, id uint64) error {
+			return flags.addReplica(command, genesis.Replica{ID: id, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL})
 		})
+	command.Long = command.Short + ".\nWith a chains.json, give the first chain's addresses, also with --chain: each chain adds its port offset."
 	command.Flags().StringVar(&added.PeerAddress, "peer-address", "", "`host:port` at which peers reach the replica")
-	command.Flags().StringVar(&added.ClientUrl, "client-url", "", "`URL` at which clients reach the replica")
+	command.Flags().StringVar(&added.ClientURL, "client-url", "", "`URL` at which clients reach the replica")
 	requireFlags(command, "peer-address", "client-url")
 	return command
 }
@@ -153,7 +169,7 @@ func (f *clusterFlags) findMember(ctx context.Context, id uint64) (*cliv1.Replic
 }
 
 func newHandoverCommand(flags *clusterFlags) *cobra.Command {
-	return newReplicaCommand("transfer-leader ID", "Make a voter the leader", func(command *cobra.Command, id uint64) error {
+	return newReplicaCommand(flags, "transfer-leader ID", "Make a voter the leader", func(command *cobra.Command, flags *clusterFlags, id uint64) error {
 		return callAdmin(command, flags, fmt.Sprintf("Replica %d is the leader", id),
 			bcrv1connect.AdminServiceClient.TransferLeader, &bcrv1.TransferLeaderRequest{ReplicaId: id})
 	})
@@ -173,7 +189,7 @@ var vouchSummaries = map[bcrv1.VouchSubject]string{
 
 func newVouchCommand(flags *clusterFlags) *cobra.Command {
 	var subjectName string
-	command := newReplicaCommand("vouch ID", "Declare that a waiting replica's disk is current", func(command *cobra.Command, id uint64) error {
+	command := newReplicaCommand(flags, "vouch ID", "Declare that a waiting replica's disk is current", func(command *cobra.Command, flags *clusterFlags, id uint64) error {
 		subject, isKnown := vouchSubjects[subjectName]
 		if !isKnown {
 			return fmt.Errorf("--subject %q is not disk, genesis-file or log-epoch", subjectName)
@@ -202,17 +218,17 @@ func newVouchCommand(flags *clusterFlags) *cobra.Command {
 }
 
 func newSetWatchersCommand(flags *clusterFlags) *cobra.Command {
-	quorum := &bcrv1.SweepQuorum{}
+	var threshold uint32
 	command := &cobra.Command{
 		Use:   "set-watchers --threshold COUNT [ADDRESS...]",
 		Short: "Replace the designated watchers",
-		RunE: func(command *cobra.Command, addresses []string) error {
-			quorum.Watchers = addresses
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, addresses []string) error {
+			quorum := &bcrv1.SweepQuorum{Watchers: addresses, Threshold: threshold}
 			summary := fmt.Sprintf("A claim needs %d of %d designated watchers", quorum.GetThreshold(), len(addresses))
 			return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetSweepQuorum, &bcrv1.SetSweepQuorumRequest{Quorum: quorum})
-		},
+		}),
 	}
-	command.Flags().Uint32Var(&quorum.Threshold, "threshold", 0, "`count` of them that must pass a claim before it is final")
+	command.Flags().Uint32Var(&threshold, "threshold", 0, "`count` of them that must pass a claim before it is final")
 	requireFlags(command, "threshold")
 	return command
 }
@@ -224,7 +240,7 @@ func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
 		Use:   "set-limits [--min-bond AMOUNT] [--min-window DURATION] [--max-window DURATION]",
 		Short: "Change the limits on new claims; a limit that is not named stays",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) error {
 			return updateSettings(command, flags, func(state *bcrv1.GetRegistryResponse) error {
 				limits := state.GetLimits()
 				overrideIfSet(command, "min-bond", &limits.MinBond, minBond)
@@ -232,7 +248,7 @@ func newSetLimitsCommand(flags *clusterFlags) *cobra.Command {
 				overrideIfSet(command, "max-window", &limits.MaxWindowMs, uint64(maxWindow.Milliseconds()))
 				return callAdmin(command, flags, "The limits are set", bcrv1connect.AdminServiceClient.SetLimits, &bcrv1.SetLimitsRequest{Limits: limits})
 			})
-		},
+		}),
 	}
 	command.Flags().Uint64Var(&minBond, "min-bond", 0, "smallest bond `amount`")
 	command.Flags().DurationVar(&minWindow, "min-window", 0, "shortest challenge window")

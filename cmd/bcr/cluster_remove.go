@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/ops/revocation"
 	cliv1 "github.com/wuyan-lending/bcr/proto/bcr/cli/v1"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
-	return newReplicaCommand("remove ID", "Remove a replica once the others hold its bodies", func(command *cobra.Command, id uint64) error {
+	return newReplicaCommand(flags, "remove ID", "Remove a replica once the others hold its bodies", func(command *cobra.Command, flags *clusterFlags, id uint64) error {
 		status, err := flags.fetchClusterStatus(command.Context())
 		if err != nil {
 			return err
@@ -42,29 +42,16 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 			_, err = fmt.Fprintln(command.ErrOrStderr(), "Repeat the command with --genesis, to record the change of signers for those who verify certificates.")
 			return err
 		}
-		document, err := flags.recordSignerChange(command, response.GetSuccessions(), listed)
+		document, err := flags.editGenesisWithUnfreezes(command, listed, func(document *genesis.Genesis) error {
+			return revocation.AddSignerChange(document, response.GetSuccessions(), time.Now())
+		})
 		if err != nil {
 			return fmt.Errorf("replica %d is removed, but the genesis file is unchanged; repeat the command with --genesis set to a current, writable copy: %w", id, err)
 		}
-		if err := checkUnfreezes(document, flags.genesisPath, listed); err != nil {
+		if err := revocation.CheckUnfreezes(document, flags.genesisPath, listed); err != nil {
 			return fmt.Errorf("replica %d is removed, and the genesis file records that, but do not publish it yet: %w", id, err)
 		}
 		_, err = fmt.Fprintf(command.ErrOrStderr(), "%s records the change of signers. Publish it to everyone who verifies certificates.\n", flags.genesisPath)
-		return err
-	})
-}
-
-// recordSignerChange also adds the unfreezes of listed, and returns the saved genesis.
-func (f *connectionFlags) recordSignerChange(command *cobra.Command, messages []*bcrv1.Succession, listed *bcrv1.ListSeriesResponse) (*genesis.Genesis, error) {
-	successions, err := certificate.SuccessionsFromProto(messages)
-	if err != nil {
-		return nil, err
-	}
-	return f.editGenesisWithUnfreezes(command, listed, func(document *genesis.Genesis) error {
-		current, err := document.Signers.BuildSet(0).ApplySuccessions(document.RegistryID, successions)
-		if err == nil {
-			document.AddSignerChange(genesis.SignerChange{Sequence: current.Sequence, Signers: current.Signers, Timestamp: uint64(time.Now().Unix())})
-		}
 		return err
 	})
 }

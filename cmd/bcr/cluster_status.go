@@ -30,7 +30,7 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 		Use:   "status",
 		Short: "Show the replicas and every link from the chain to a verdict; exit 1 if no replica is ready",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) error {
 			status, err := flags.fetchClusterStatus(command.Context())
 			if err != nil {
 				return err
@@ -45,7 +45,7 @@ func newClusterStatusCommand(flags *clusterFlags) *cobra.Command {
 				return exitError{1}
 			}
 			return nil
-		},
+		}),
 	}
 	command.Flags().BoolVar(&requiresClean, "require-clean", false, "also exit 1 if a link blocks CLEAN verdicts")
 	return command

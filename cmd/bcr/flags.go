@@ -25,6 +25,8 @@ type connectionFlags struct {
 	registryURLs []string
 	gatewayURLs  []string
 	sourceURLs   []string
+	// discoveredCACertificate is a result of discoverSources. It applies only without a genesis file.
+	discoveredCACertificate string
 	// loadedChains, unless nil, is the content of genesisPath, or the chain of chainName.
 	loadedChains []genesis.Chain
 }
@@ -45,7 +47,7 @@ func (f *connectionFlags) bindRegistry(command *cobra.Command) {
 }
 
 func (f *connectionFlags) bindSource(command *cobra.Command) {
-	command.PersistentFlags().StringSliceVar(&f.sourceURLs, "source", getEnvList("BCR_SOURCE"), "source `URLs`, in order of preference (BCR_SOURCE)")
+	command.PersistentFlags().StringSliceVar(&f.sourceURLs, "source", getEnvList("BCR_SOURCE"), "source `URLs`, in order of preference (BCR_SOURCE; default: those that the registry publishes)")
 }
 
 func (f *connectionFlags) bindGateways(command *cobra.Command) {
@@ -57,7 +59,7 @@ func getEnvList(name string) []string {
 }
 
 func (f *connectionFlags) getClientConfig() (client.Config, error) {
-	config := client.Config{ReplicaURLs: f.registryURLs, GatewayURLs: f.gatewayURLs}
+	config := client.Config{ReplicaURLs: f.registryURLs, GatewayURLs: f.gatewayURLs, CACertificate: f.discoveredCACertificate}
 	for _, url := range f.registryURLs {
 		if _, err := genesis.ParseURL(url); err != nil {
 			return config, fmt.Errorf("--registry (BCR_REGISTRY): %w", err)
@@ -150,7 +152,10 @@ func (f *connectionFlags) newHTTPClient() (*http.Client, error) {
 	return client.NewHTTPClient(config.CACertificate)
 }
 
-func (f *connectionFlags) newSources() ([]bcrv1connect.SourceServiceClient, error) {
+func (f *connectionFlags) newSources(ctx context.Context) ([]bcrv1connect.SourceServiceClient, error) {
+	if err := f.discoverSources(ctx); err != nil {
+		return nil, err
+	}
 	if len(f.sourceURLs) == 0 {
 		return nil, errors.New("no source is named: set --source or BCR_SOURCE")
 	}
@@ -162,7 +167,7 @@ func (f *connectionFlags) newSources() ([]bcrv1connect.SourceServiceClient, erro
 }
 
 // newSource returns one client of all the sources, which prefers the first.
-func (f *connectionFlags) newSource() (*client.SourceSet, error) {
-	sources, err := f.newSources()
+func (f *connectionFlags) newSource(ctx context.Context) (*client.SourceSet, error) {
+	sources, err := f.newSources(ctx)
 	return client.NewSourceSet(sources...), err
 }

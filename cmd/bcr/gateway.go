@@ -43,22 +43,30 @@ func newGatewayCommand() *cobra.Command {
 
 func newInitGatewayCommand(layout *provision.Layout) *cobra.Command {
 	var id uint64
-	var clientURL string
+	var clientURL, chainName string
 	command := &cobra.Command{
 		Use:     "gateway",
 		Short:   "Write the directory of a gateway, with a certificate that the replicas accept",
 		Example: "  bcr init gateway --dir cluster --id 1 --client-url https://gateway1:7406",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := provision.AddGateway(*layout, id, clientURL); err != nil {
+			chains, err := layout.SelectChains(chainName)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "gateway %d: %s (%s)\n", id, layout.GatewayDirectory(id), clientURL)
+			if len(chains) > 1 {
+				return fmt.Errorf("a gateway serves one of the %d chains of %s: set --chain", len(chains), *layout)
+			}
+			if err := provision.AddGateway(chains[0].Layout, id, clientURL); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "gateway %d: %s (%s)\n", id, chains[0].Layout.GatewayDirectory(id), clientURL)
 			return nil
 		},
 	}
 	command.Flags().Uint64Var(&id, "id", 0, "gateway `id` that the cluster has never used (required)")
 	command.Flags().StringVar(&clientURL, "client-url", "", "`URL` at which clients reach the gateway (required)")
+	command.Flags().StringVar(&chainName, "chain", "", "`name` or id of the gateway's chain, if there are several")
 	requireFlags(command, "id", "client-url")
 	return command
 }

@@ -204,7 +204,7 @@ func (f *indexFlags) newUpstream(ctx context.Context) (*remote.Upstream, error) 
 	if err := f.connection.checkURLLists(ctx, nil, nil); err != nil {
 		return nil, err
 	}
-	sources, err := f.connection.newSource()
+	sources, err := f.connection.newSource(ctx)
 	if err != nil {
 		return nil, err
 	}

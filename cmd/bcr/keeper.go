@@ -54,7 +54,7 @@ func (f *keeperFlags) runKeeper(ctx context.Context) (err error) {
 	if config.Key, err = client.LoadKey(f.keyPath); err != nil {
 		return err
 	}
-	if config.Sources, err = f.newSources(); err != nil {
+	if config.Sources, err = f.newSources(ctx); err != nil {
 		return err
 	}
 	if err := f.checkURLLists(ctx, []string{f.indexLocation}, nil); err != nil {

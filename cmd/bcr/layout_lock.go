@@ -28,8 +28,8 @@ func serializeCommands(layout *provision.Layout, commands ...*cobra.Command) {
 	}
 }
 
-// genesisEditMutex keeps the chains of one command from reporting that they wait for each other.
-var genesisEditMutex sync.Mutex
+// layoutMutex serializes the changes that the chains of one command make to their common files.
+var layoutMutex sync.Mutex
 
 // editGenesis applies edit to the present content of the --genesis file, which another command may have replaced meanwhile.
 func (f *connectionFlags) editGenesis(command *cobra.Command, edit func(*genesis.Genesis) error) error {
@@ -37,8 +37,8 @@ func (f *connectionFlags) editGenesis(command *cobra.Command, edit func(*genesis
 	if err != nil {
 		return err
 	}
-	genesisEditMutex.Lock()
-	defer genesisEditMutex.Unlock()
+	layoutMutex.Lock()
+	defer layoutMutex.Unlock()
 	return provision.EditGenesis(command.Context(), f.genesisPath, chain.Name, newWaitReporter(command), edit)
 }
 

@@ -101,13 +101,18 @@ func addUsageToArgumentErrors(command *cobra.Command) {
 	}
 }
 
-// printError writes err to standard error and, under --json, also as an object to standard output.
-func printError(command *cobra.Command, err error) {
-	message := err.Error()
+// formatError returns the message of err without the secrets of the command line and the environment.
+func formatError(err error) string {
 	// Any other reason is about a value that was accepted, such as a claim id, which has the form of a private key.
 	if reason := apierror.ReasonOf(err); reason == 0 || reason == apierror.InvalidArgument || reason == apierror.FailedPrecondition {
-		message = secret.Redact(message, slices.Concat(os.Args, os.Environ())...)
+		return secret.Redact(err.Error(), slices.Concat(os.Args, os.Environ())...)
 	}
+	return err.Error()
+}
+
+// printError writes err to standard error and, under --json, also as an object to standard output.
+func printError(command *cobra.Command, err error) {
+	message := formatError(err)
 	fmt.Fprintln(os.Stderr, "bcr:", message)
 	if isJSONRequested(command) {
 		report := &bcrv1.ErrorReport{Error: message, Detail: apierror.From(err).ToProto()}

@@ -133,7 +133,7 @@ The exit code is 2 if there is such a contract, or if no term has a latest event
 }
 
 func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) error {
-	sources, sourceErr := f.newSource()
+	sources, sourceErr := f.newSource(command.Context())
 	httpClient, clientErr := f.newHTTPClient()
 	if err := cmp.Or(sourceErr, clientErr); err != nil {
 		return err

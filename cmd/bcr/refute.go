@@ -33,7 +33,7 @@ and needs no funds or signature. An omission from a settled claim is stored as l
 	payeeText := command.Flags().String("payee", "", "`address` that receives the reward (default: the key's)")
 	command.RunE = flags.withClaim(func(command *cobra.Command, registry *client.Client, claimID string) error {
 		payee, payeeErr := flags.resolveAddress(registry, "--payee", *payeeText)
-		source, sourceErr := flags.newSource()
+		source, sourceErr := flags.newSource(command.Context())
 		if err := cmp.Or(payeeErr, checkPayee(payee), sourceErr); err != nil {
 			return err
 		}

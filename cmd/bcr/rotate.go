@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +22,7 @@ func newRotateCommand() *cobra.Command {
 	connection.bindFlags(command)
 	addStep := func(name, summary string, rotate func(provision.Layout) ([]string, error), nextStep string) *cobra.Command {
 		step := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
-			if err := layout.CheckNoRestoredData(); err != nil {
+			if err := checkRotatable(layout, name, connection.chainName); err != nil {
 				return err
 			}
 			// New certificates change no genesis file, and a registry whose certificates have expired cannot answer.
@@ -34,7 +36,7 @@ func newRotateCommand() *cobra.Command {
 			for _, path := range paths {
 				fmt.Fprintln(command.OutOrStdout(), "wrote", path)
 			}
-			fmt.Fprintln(command.OutOrStdout(), nextStep)
+			fmt.Fprintln(command.OutOrStdout(), nameDistributedFile(layout, nextStep))
 			return nil
 		}}
 		serializeCommands(&layout, step)
@@ -44,7 +46,9 @@ func newRotateCommand() *cobra.Command {
 		command.AddCommand(step)
 		return step
 	}
-	addStep("token", "Replace the operator token", provision.RotateOperatorToken, installOnReplicas)
+	addStep("token", "Replace the operator token", func(layout provision.Layout) ([]string, error) {
+		return provision.RotateChainTokens(layout, connection.chainName)
+	}, installOnReplicas)
 	addStep("certificates", "Replace every certificate and its key, using the newest authority", provision.RotateCertificates, installOnReplicas)
 	addStep("add-authority", "Create a certificate authority, and trust it beside the current one", provision.AddAuthority,
 		installGenesis+"\nOnly then run bcr rotate certificates.")
@@ -61,6 +65,28 @@ func newRotateCommand() *cobra.Command {
 	signers.Flags().UintSliceVar(&voterIDs, "voters", nil, "`ids` of the voters that bcr cluster status shows (required)")
 	requireFlags(signers, "voters")
 	return command
+}
+
+func nameDistributedFile(layout provision.Layout, instruction string) string {
+	if layout.HasSeveralChains() {
+		return strings.ReplaceAll(instruction, "genesis.json", "chains.json")
+	}
+	return instruction
+}
+
+// checkRotatable returns an error if the step stepName must not change layout. chainName is the value of --chain.
+func checkRotatable(layout provision.Layout, stepName, chainName string) error {
+	if _, err := layout.SelectChains(chainName); err != nil {
+		return err
+	}
+	if chainName != "" && stepName != "token" && layout.HasSeveralChains() {
+		return fmt.Errorf("the chains share the keys of bcr rotate %s, so it acts on all of them: omit --chain", stepName)
+	}
+	chains, err := layout.ListChains()
+	for _, chain := range chains {
+		err = cmp.Or(err, chain.Layout.CheckNoRestoredData())
+	}
+	return err
 }
 
 // requireNamedChain keeps a command from copying a genesis file without a chain id, as v0.2.0 wrote it, to a replica.

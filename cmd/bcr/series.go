@@ -12,9 +12,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
-	"github.com/wuyan-lending/bcr/cmd/internal/successor"
-	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/ops/successor"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -35,7 +34,7 @@ func newListSeriesCommand(flags *clusterFlags) *cobra.Command {
 		Use:   "list",
 		Short: "Show each series with its final, swept and claimed heights and its gaps",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) error {
 			registry, err := flags.newClient()
 			if err != nil {
 				return err
@@ -46,7 +45,7 @@ func newListSeriesCommand(flags *clusterFlags) *cobra.Command {
 				return err
 			}
 			return printResult(command, response, display.FormatSeriesList(response)+formatLostHeights(response))
-		},
+		}),
 	}
 }
 
@@ -72,7 +71,7 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 		Example: `  bcr series add --policy never-liquidated
   bcr series add --policy lender.yaml --name book --first-height 0`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) error {
 			registry, token, err := flags.newOperatorClient()
 			if err != nil {
 				return err
@@ -92,7 +91,7 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 			loaded.Name = cmp.Or(name, loaded.Name)
 			definition := provision.DefineSeries(loaded, limits)
 			if predecessors := active.ListPredecessors(loaded.Name, loaded.Filter); len(predecessors) > 0 {
-				definition = defineSuccessor(loaded.Name, loaded, predecessors[0])
+				definition = successor.DefineSeries(loaded.Name, loaded, predecessors[0])
 			}
 			overrideIfSet(command, "bond", &definition.Bond, bond)
 			overrideIfSet(command, "window", &definition.WindowMs, uint64(window.Milliseconds()))
@@ -108,7 +107,7 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 				return err
 			}
 			return addSeries(command, registry.NewAdmin(token), planned)
-		},
+		}),
 	}
 	command.Flags().StringVar(&policyName, "policy", policy.NeverLiquidated, "a built-in policy's name, or a policy `file`")
 	command.Flags().StringVar(&name, "name", "", "`name` of the series (default: the policy's)")
@@ -140,7 +139,7 @@ func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {
 		Use:   "retire NAME",
 		Short: "Stop a series from covering further blocks",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, arguments []string) error {
 			retireSeries := func() error {
 				return callAdmin(command, flags, fmt.Sprintf("Series %s is retired", arguments[0]),
 					bcrv1connect.AdminServiceClient.RetireSeries, &bcrv1.RetireSeriesRequest{Name: arguments[0]})
@@ -155,34 +154,19 @@ func newRetireSeriesCommand(flags *clusterFlags) *cobra.Command {
 				}
 				return retireSeries()
 			})
-		},
+		}),
 	}
 	command.Flags().BoolVar(&isForced, "force", false, "retire the series even if that ends CLEAN")
 	return command
 }
 
-// waitForSuccessors returns an error unless verdicts can do without the series with name within the default max_lag.
 func waitForSuccessors(ctx context.Context, flags *clusterFlags, name string) error {
 	registry, err := flags.newClient()
 	if err != nil {
 		return err
 	}
 	defer registry.Close()
-	var sweptHeight uint64
-	for deadline := time.Now().Add(policy.DefaultMaxLag); time.Now().Before(deadline); {
-		listed, err := registry.ListSeries(ctx, &bcrv1.ListSeriesRequest{})
-		if err != nil {
-			return err
-		}
-		sweptHeight = cmp.Or(sweptHeight, listed.GetCheckpoint().GetHeight())
-		if isSwept, err := successor.CheckRetirement(listed, name, sweptHeight); err != nil || isSwept {
-			return err
-		}
-		if err := wait.Sleep(ctx, coveragePollInterval); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("series %s or its successor has a gap or is behind, so CLEAN would end: see bcr series list and try again, or use --force", name)
+	return successor.WaitForSuccessors(ctx, registry, name)
 }
 
 func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
@@ -192,7 +176,7 @@ func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
 		Use:   "set-accounts [--keepers ADDRESS,...] [--relays ADDRESS,...]",
 		Short: "Replace the designated keepers or relays, which have reserved capacity; a list that is not named stays",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) error {
 			return updateSettings(command, flags, func(state *bcrv1.GetRegistryResponse) error {
 				accounts := cmp.Or(state.GetDesignatedAccounts(), &bcrv1.DesignatedAccounts{})
 				overrideIfSet(command, "keepers", &accounts.Keepers, slices.DeleteFunc(slices.Clone(keepers), isNone))
@@ -200,7 +184,7 @@ func newSetAccountsCommand(flags *clusterFlags) *cobra.Command {
 				summary := fmt.Sprintf("Designated keepers: %d; designated relays: %d", len(accounts.GetKeepers()), len(accounts.GetRelays()))
 				return callAdmin(command, flags, summary, bcrv1connect.AdminServiceClient.SetDesignatedAccounts, &bcrv1.SetDesignatedAccountsRequest{Accounts: accounts})
 			})
-		},
+		}),
 	}
 	command.Flags().StringSliceVar(&keepers, "keepers", nil, "`addresses` of the designated keepers, or none")
 	command.Flags().StringSliceVar(&relays, "relays", nil, "`addresses` of the designated checkpoint relays, or none")

@@ -33,20 +33,23 @@ func newWatcherCommand() *cobra.Command {
 			"The process hosts one watcher for each --payee and --key, each with its own connection and cursor.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if len(config.IndexLocations) == 0 {
-				if len(keyPaths) > 0 {
-					return errors.New("--key needs --index: a watermark must come from an index that you built or verified")
-				}
-				config.IndexLocations = connection.sourceURLs
+			if len(config.IndexLocations) == 0 && len(keyPaths) > 0 {
+				return errors.New("--key needs --index: a watermark must come from an index that you built or verified")
 			}
-			if config.Genesis, err = connection.loadGenesis(); err != nil {
+			if connection.genesisPath == "" && len(keyPaths) > 0 {
+				return errors.New("--key needs --genesis (BCR_GENESIS): a replica must not choose the registry for which the key signs")
+			}
+			if config.Genesis, err = connection.loadOrDiscoverGenesis(command.Context()); err != nil {
+				return err
+			}
+			if config.Sources, err = connection.newSources(command.Context()); err != nil {
 				return err
 			}
 			if config.Client, err = connection.getClientConfig(); err != nil {
 				return err
 			}
-			if config.Sources, err = connection.newSources(); err != nil {
-				return err
+			if len(config.IndexLocations) == 0 {
+				config.IndexLocations = connection.sourceURLs
 			}
 			if config.Identities, err = loadWatcherIdentities(payees, keyPaths); err != nil {
 				return err

@@ -31,6 +31,8 @@ type Config struct {
 	PeerListenAddress string
 	// ChainsPath is the chains.json of a deployment with several chains, for CombinedService.
 	ChainsPath string
+	// PublicSourceURLs replace SourceURLs as those that GetRegistry reports. The single value "none" publishes none.
+	PublicSourceURLs []string
 	// SourceURLs serve header chunks. Without any, the replica copies them from its peers.
 	SourceURLs        []string
 	UploadMemoryBytes int

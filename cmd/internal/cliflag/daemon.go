@@ -19,6 +19,7 @@ func BindListener(flags *pflag.FlagSet, config *httpserver.Config, defaultAddres
 func BindNode(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "the replica's `directory`, written by bcr init")
 	flags.StringSliceVar(&config.SourceURLs, "source", nil, "source `URLs` that serve headers and head confirmations, in order of preference; without any, no current verdict is clean")
+	flags.StringSliceVar(&config.PublicSourceURLs, "public-source", nil, "source `URLs` for clients that name no source, or none (default: those of --source that they can reach)")
 	flags.StringVar(&config.ChainsPath, "chains", "", "the deployment's chains.json `file`, for combined verdicts; a change needs no restart")
 	BindListener(flags, &config.Listener, "")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")

@@ -42,6 +42,15 @@ func readOperatorTokens(path string) (operatorTokens, error) {
 	return tokens, nil
 }
 
+// CountOperatorTokens returns the number of chains in an operator.token file, or 0 if it is not a valid, regular file.
+func CountOperatorTokens(path string) int {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // A pipe can be read only once.
+		return 0
+	}
+	tokens, _ := readOperatorTokens(path)
+	return len(tokens)
+}
+
 // ReadOperatorToken returns the token in the operator.token file of a cluster with one chain.
 func ReadOperatorToken(path string) (string, error) { return ReadChainToken(path, common.Hash{}) }
 

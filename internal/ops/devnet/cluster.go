@@ -248,17 +248,13 @@ func (c *Cluster) startWatchers() error {
 }
 
 func (c *Cluster) newProcess(name string, args []string) *Process {
-	return &Process{
-		Name:    name,
-		LogPath: filepath.Join(c.LogDirectory(), name+".log"),
-		newCommand: func() *exec.Cmd {
-			command := exec.Command(c.config.Binary, args...)
-			if c.config.EditCommand != nil {
-				c.config.EditCommand(name, command)
-			}
-			return command
-		},
-	}
+	return NewProcess(name, filepath.Join(c.LogDirectory(), name+".log"), func() *exec.Cmd {
+		command := exec.Command(c.config.Binary, args...)
+		if c.config.EditCommand != nil {
+			c.config.EditCommand(name, command)
+		}
+		return command
+	})
 }
 
 // LogDirectory returns the directory that holds one log file for each process.

@@ -31,6 +31,11 @@ type Process struct {
 	exited  chan struct{}
 }
 
+// NewProcess returns a process that has not started. It calls newCommand at each start.
+func NewProcess(name, logPath string, newCommand func() *exec.Cmd) *Process {
+	return &Process{Name: name, LogPath: logPath, newCommand: newCommand}
+}
+
 // Start starts the process, unless it is running.
 func (p *Process) Start() error {
 	p.mutex.Lock()

@@ -1296,10 +1296,12 @@ func (x *SubmitRotationResponse) GetCommitIndex() uint64 {
 }
 
 type GetRegistryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// Requests ca_certificate.
+	IncludesCaCertificate bool `protobuf:"varint,2,opt,name=includes_ca_certificate,json=includesCaCertificate,proto3" json:"includes_ca_certificate,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetRegistryRequest) Reset() {
@@ -1337,6 +1339,13 @@ func (x *GetRegistryRequest) GetConsistency() *Consistency {
 		return x.Consistency
 	}
 	return nil
+}
+
+func (x *GetRegistryRequest) GetIncludesCaCertificate() bool {
+	if x != nil {
+		return x.IncludesCaCertificate
+	}
+	return false
 }
 
 // WatcherProgress is a designated watcher's watermark.
@@ -1422,7 +1431,11 @@ type GetRegistryResponse struct {
 	// The attestor epoch that the latest unfreeze started, or 0.
 	UnfreezeEpoch uint64 `protobuf:"varint,14,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
 	// The bare name of a built-in policy means its newest version that is not after this date, as YYYY-MM-DD.
-	PolicyDate    string `protobuf:"bytes,20,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	PolicyDate string `protobuf:"bytes,20,opt,name=policy_date,json=policyDate,proto3" json:"policy_date,omitempty"`
+	// The sources that this replica recommends, in order of preference. They are its configuration, and not part of the state.
+	SourceUrls []string `protobuf:"bytes,30,rep,name=source_urls,json=sourceUrls,proto3" json:"source_urls,omitempty"`
+	// The PEM authorities of the cluster's TLS certificates, for a client that has reached this replica without a genesis file.
+	CaCertificate string `protobuf:"bytes,31,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1571,20 @@ func (x *GetRegistryResponse) GetUnfreezeEpoch() uint64 {
 func (x *GetRegistryResponse) GetPolicyDate() string {
 	if x != nil {
 		return x.PolicyDate
+	}
+	return ""
+}
+
+func (x *GetRegistryResponse) GetSourceUrls() []string {
+	if x != nil {
+		return x.SourceUrls
+	}
+	return nil
+}
+
+func (x *GetRegistryResponse) GetCaCertificate() string {
+	if x != nil {
+		return x.CaCertificate
 	}
 	return ""
 }
@@ -5408,13 +5435,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x15SubmitRotationRequest\x12,\n" +
 	"\brotation\x18\x01 \x01(\v2\x10.bcr.v1.RotationR\brotation\";\n" +
 	"\x16SubmitRotationResponse\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"K\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\"\x83\x01\n" +
 	"\x12GetRegistryRequest\x125\n" +
-	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\"~\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x126\n" +
+	"\x17includes_ca_certificate\x18\x02 \x01(\bR\x15includesCaCertificate\"~\n" +
 	"\x0fWatcherProgress\x12\x18\n" +
 	"\awatcher\x18\x01 \x01(\tR\awatcher\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12.\n" +
-	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\x94\x05\n" +
+	"\x13series_commit_index\x18\x03 \x01(\x04R\x11seriesCommitIndex\"\xdc\x05\n" +
 	"\x13GetRegistryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\tR\n" +
@@ -5436,7 +5464,10 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x13designated_accounts\x18\r \x01(\v2\x1a.bcr.v1.DesignatedAccountsR\x12designatedAccounts\x12%\n" +
 	"\x0eunfreeze_epoch\x18\x0e \x01(\x04R\runfreezeEpoch\x12\x1f\n" +
 	"\vpolicy_date\x18\x14 \x01(\tR\n" +
-	"policyDate\"\xa3\x01\n" +
+	"policyDate\x12\x1f\n" +
+	"\vsource_urls\x18\x1e \x03(\tR\n" +
+	"sourceUrls\x12%\n" +
+	"\x0eca_certificate\x18\x1f \x01(\tR\rcaCertificate\"\xa3\x01\n" +
 	"\x11ListSeriesRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12;\n" +
 	"\x17after_checkpoint_height\x18\x02 \x01(\x04H\x00R\x15afterCheckpointHeight\x88\x01\x01B\x1a\n" +
