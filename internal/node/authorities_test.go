@@ -12,7 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
-	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/fingerprint"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 	"github.com/wuyan-lending/bcr/internal/rpc/pki"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
@@ -54,7 +54,7 @@ func (c *memoryCluster) dialAsReplica(id uint64, index int) *transport.Transport
 func (c *memoryCluster) dialWithIdentity(identity *pki.PeerIdentity, index int) *transport.Transport {
 	endpoint := transport.New(transport.Config{
 		Identity: identity, Dial: c.configs[index].Dial,
-		RulesVersion: statemachine.RulesVersion, Fingerprint: []byte(registry.ComputeFingerprint(c.Genesis)),
+		RulesVersion: statemachine.RulesVersion, Fingerprint: []byte(fingerprint.Compute(c.Genesis)),
 	})
 	c.t.Cleanup(func() { endpoint.Close() })
 	target := c.Genesis.Replicas[index]

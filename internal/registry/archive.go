@@ -19,8 +19,8 @@ type Archive struct {
 
 // GetArchive returns the registry's archive.
 func (v *View) GetArchive() Archive {
-	stored := v.settings.archive
-	return Archive{stored.GetUrl(), stored.GetAllowsEviction(), CommitIndex(stored.GetUrlIndex()), v.settings.archivedThroughPack}
+	stored := v.settings.Archive
+	return Archive{stored.GetUrl(), stored.GetAllowsEviction(), CommitIndex(stored.GetUrlIndex()), v.settings.ArchivedThroughPack}
 }
 
 // EncodeSetArchive returns the command that configures the archive, or removes it if url is empty.
@@ -36,13 +36,13 @@ func EncodeVerifiedPacks(urlIndex CommitIndex, number PackNumber) []byte {
 }
 
 func (t *transaction) applySetArchive(archive *registrypb.Archive) error {
-	current := t.settings.archive
+	current := t.settings.Archive
 	switch {
 	case archive.GetUrl() == "" && archive.GetAllowsEviction():
 		return apierror.New(apierror.InvalidArgument, "eviction needs the URL of an archive")
 	case archive.GetUrl() == current.GetUrl():
 		archive.UrlIndex = current.GetUrlIndex()
-	case t.settings.hasArchivedPack:
+	case t.settings.HasArchivedPack:
 		return apierror.New(apierror.FailedPrecondition, "archive %s may hold the only copy of a pack, so its URL cannot change", current.GetUrl())
 	default:
 		archive.UrlIndex = uint64(t.counters.CommitIndex)
@@ -50,20 +50,20 @@ func (t *transaction) applySetArchive(archive *registrypb.Archive) error {
 	if archive.GetUrl() == "" {
 		archive = nil
 	}
-	t.editSettings().archive = archive
+	t.editSettings().Archive = archive
 	return nil
 }
 
 func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) error {
 	number := PackNumber(verified.GetThroughNumber())
 	switch {
-	case t.settings.archive == nil || verified.GetArchiveIndex() != t.settings.archive.GetUrlIndex():
+	case t.settings.Archive == nil || verified.GetArchiveIndex() != t.settings.Archive.GetUrlIndex():
 		return apierror.New(apierror.FailedPrecondition, "the archive of commit index %d is not the current one", verified.GetArchiveIndex())
 	case number > t.GetPackCount():
 		return apierror.New(apierror.FailedPrecondition, "pack %d does not exist; the pack count is %d", number, t.GetPackCount())
-	case number > t.settings.archivedThroughPack:
+	case number > t.settings.ArchivedThroughPack:
 		edited := t.editSettings()
-		edited.archivedThroughPack, edited.hasArchivedPack = number, true
+		edited.ArchivedThroughPack, edited.HasArchivedPack = number, true
 	}
 	return nil
 }

@@ -44,5 +44,5 @@ func (v *View) GetBody(sequence Sequence) (Body, error) {
 // with sequence were verified.
 func (v *View) HasRevokedCheckpoint(sequence Sequence) (bool, error) {
 	record, err := v.getRecord(sequence)
-	return err == nil && v.settings.hasRevokedCheckpoint(record), err
+	return err == nil && v.settings.HasRevokedCheckpoint(record), err
 }

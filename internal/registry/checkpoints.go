@@ -14,33 +14,14 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// maxHeaderCount bounds what a checkpoint can make every replica allocate for its header table.
-const maxHeaderCount = 1 << 30
-
 // cachedCheckpoint is a checkpoint that every state from commitIndex on contains.
 type cachedCheckpoint struct {
 	checkpoint  ledger.Checkpoint
 	commitIndex CommitIndex
 }
 
-// verifyCheckpoint decodes message and checks that the current attestor set signed it.
-func (s *settings) verifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.SignedCheckpoint, error) {
-	signed, err := ledger.SignedCheckpointFromProto(message)
-	if err != nil {
-		return signed, err
-	}
-	if signed.Height < s.source.FirstHeight {
-		return signed, apierror.New(apierror.InvalidArgument,
-			"checkpoint height %d is below the source's first height %d", signed.Height, s.source.FirstHeight)
-	}
-	if signed.Height-s.source.FirstHeight >= maxHeaderCount {
-		return signed, apierror.New(apierror.LimitExceeded, "checkpoint at height %d attests more than %d headers", signed.Height, maxHeaderCount)
-	}
-	return signed, s.attestors.VerifyCheckpoint(s.source.ID, signed)
-}
-
 func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension) error {
-	signed, err := t.settings.verifyCheckpoint(extension.GetCheckpoint())
+	signed, err := t.settings.VerifyCheckpoint(extension.GetCheckpoint())
 	if err != nil {
 		return err
 	}
@@ -59,12 +40,12 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 			return nil
 		}
 	}
-	if err := t.settings.checkNotFrozen(); err != nil {
+	if err := t.settings.CheckNotFrozen(); err != nil {
 		return err
 	}
-	if latest := t.settings.checkpoint; latest != nil {
+	if latest := t.settings.Checkpoint; latest != nil {
 		if chunk := extension.GetCommittedHeaderChunk(); len(chunk) > 0 && signed.Height < latest.Height && t.followsRules(4) {
-			if isPrefix, err := t.settings.source.IsPrefix(signed.Checkpoint, *latest, chunk); err != nil {
+			if isPrefix, err := t.settings.Source.IsPrefix(signed.Checkpoint, *latest, chunk); err != nil {
 				return err
 			} else if !isPrefix {
 				t.freezeRegistry()
@@ -75,13 +56,13 @@ func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension)
 		if err != nil {
 			return err
 		}
-		if err := t.settings.source.VerifyConsistency(*latest, signed.Checkpoint, proof); err != nil {
+		if err := t.settings.Source.VerifyConsistency(*latest, signed.Checkpoint, proof); err != nil {
 			return err
 		}
 	}
 	t.putBytes(checkpointtable.ID{AttestorEpoch: signed.AttestorEpoch, Height: signed.Height}.MakeKey(), checkpointtable.Encode(signed, t.rulesVersion))
 	edited := t.editSettings()
-	edited.checkpoint, edited.awaitsCheckpoint = &signed.Checkpoint, false
+	edited.Checkpoint, edited.AwaitsCheckpoint = &signed.Checkpoint, false
 	for _, series := range t.series {
 		if series.FirstHeight == nil {
 			t.editSeries(series.GetId()).FirstHeight = new(signed.Height)
@@ -101,19 +82,19 @@ func (t *transaction) applyRotation(message *bcrv1.Rotation) error {
 		return err
 	}
 	// A set that signed conflicting checkpoints must not choose its successor.
-	if err := t.settings.checkNotFrozen(); err != nil {
+	if err := t.settings.CheckNotFrozen(); err != nil {
 		return err
 	}
-	if err := t.settings.attestors.VerifyRotation(t.settings.source.ID, rotation); err != nil {
+	if err := t.settings.Attestors.VerifyRotation(t.settings.Source.ID, rotation); err != nil {
 		return err
 	}
 	t.putMessage(key, rotation.ToProto())
-	t.editSettings().attestors = rotation.Next
+	t.editSettings().Attestors = rotation.Next
 	return nil
 }
 
 func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (ledger.SignedCheckpoint, error) {
-	signed, err := checkpointtable.Load(&r.tables, r.settings.source.ID, checkpointtable.ID{AttestorEpoch: attestorEpoch, Height: height})
+	signed, err := checkpointtable.Load(&r.tables, r.settings.Source.ID, checkpointtable.ID{AttestorEpoch: attestorEpoch, Height: height})
 	if signed == nil {
 		return ledger.SignedCheckpoint{}, cmp.Or(err, r.newRefusal(apierror.NotFound, "no checkpoint of attestor epoch %d is committed at height %d", attestorEpoch, height))
 	}
@@ -122,7 +103,7 @@ func (r *reader) loadSignedCheckpoint(attestorEpoch, height uint64) (ledger.Sign
 
 // loadCheckpoint returns a committed checkpoint, revoked or not.
 func (r *reader) loadCheckpoint(attestorEpoch, height uint64) (ledger.Checkpoint, error) {
-	if latest := r.settings.checkpoint; latest != nil && latest.AttestorEpoch == attestorEpoch && latest.Height == height {
+	if latest := r.settings.Checkpoint; latest != nil && latest.AttestorEpoch == attestorEpoch && latest.Height == height {
 		return *latest, nil
 	}
 	id := checkpointtable.ID{AttestorEpoch: attestorEpoch, Height: height}
@@ -143,7 +124,7 @@ func (v *View) GetCheckpoint(attestorEpoch, height uint64) (*bcrv1.GetCheckpoint
 	if err != nil {
 		return nil, err
 	}
-	response := &bcrv1.GetCheckpointResponse{CommitIndex: uint64(v.CommitIndex()), Checkpoint: signed.ToProto(), Revoked: v.settings.isRevoked(attestorEpoch, height)}
+	response := &bcrv1.GetCheckpointResponse{CommitIndex: uint64(v.CommitIndex()), Checkpoint: signed.ToProto(), Revoked: v.settings.IsRevoked(attestorEpoch, height)}
 	err = v.tables.ScanRange(keyspace.RotationTable.MakeKey(), keyspace.RotationTable.MakeUpperBound(), func(key, value []byte) (bool, error) {
 		rotation := new(bcrv1.Rotation)
 		response.Rotations = append(response.Rotations, rotation)

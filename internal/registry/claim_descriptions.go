@@ -33,8 +33,8 @@ func (l *claimLoader) describeSeal(stored storedClaim, encode func(*claim.Claim)
 		ClaimId:  getID(record).Hex(),
 		Sequence: uint64(stored.sequence),
 		Claim: encode(&claim.Claim{
-			Authorization: getAuthorization(record, l.settings.registryID),
-			Scope:         getScope(record, l.settings.source.ID, filter),
+			Authorization: getAuthorization(record, l.settings.RegistryID),
+			Scope:         getScope(record, l.settings.Source.ID, filter),
 			Bond:          record.GetBond(),
 			WindowMs:      record.GetWindowMs(),
 			MemberCount:   record.GetMemberCount(),
@@ -75,7 +75,7 @@ func (l *claimLoader) describeClaim(stored storedClaim) (*bcrv1.SealedClaim, err
 		described.RemainingWindowMs = min(uint64(deadline-l.counters.ClockMs), stored.record.GetWindowMs())
 	case deadline != 0:
 		described.RemainingWindowMs = 0
-		described.LaggingWatchers = l.settings.listLaggingWatchers(stored)
+		described.LaggingWatchers = l.settings.ListLaggingWatchers(getSealIndex(stored.record), stored.isInSeries())
 		described.AwaitingSweep = len(described.GetLaggingWatchers()) > 0
 	}
 	return described, nil

@@ -36,9 +36,9 @@ func (r *reader) findSealResult(id common.Hash, first Sequence) (Result, error) 
 
 // listAddressClaims returns the first maxCount claims of candidates whose account or subject is address, in ascending
 // or descending order. It can include claims of another address with the same hash, so the caller checks the records.
-func (r *reader) listAddressClaims(address common.Address, candidates sequenceRange, isDescending bool, maxCount int) ([]Sequence, error) {
+func (r *reader) listAddressClaims(address common.Address, candidates claimlog.Range, isDescending bool, maxCount int) ([]Sequence, error) {
 	indexed, err := r.database.claims.Index.ListSequences(hashindex.Query{
-		Key: claimlog.HashAddress(address), FirstSequence: uint64(candidates.first), LastSequence: uint64(min(candidates.last, r.counters.LastSequence)),
+		Key: claimlog.HashAddress(address), FirstSequence: uint64(candidates.First), LastSequence: uint64(min(candidates.Last, r.counters.LastSequence)),
 		IsDescending: isDescending, MaxCount: maxCount,
 	})
 	sequences := make([]Sequence, len(indexed))
@@ -49,7 +49,7 @@ func (r *reader) listAddressClaims(address common.Address, candidates sequenceRa
 }
 
 // scanAddressClaims calls visit for each claim that listAddressClaims returns, until it returns false or an error.
-func (r *reader) scanAddressClaims(address common.Address, candidates sequenceRange, isDescending bool, visit func(Sequence) (bool, error)) error {
+func (r *reader) scanAddressClaims(address common.Address, candidates claimlog.Range, isDescending bool, visit func(Sequence) (bool, error)) error {
 	const pageSize = 1024
 	for {
 		sequences, err := r.listAddressClaims(address, candidates, isDescending, pageSize)
@@ -65,9 +65,9 @@ func (r *reader) scanAddressClaims(address common.Address, candidates sequenceRa
 		case len(sequences) < pageSize:
 			return nil
 		case isDescending:
-			candidates.last = sequences[pageSize-1] - 1
+			candidates.Last = sequences[pageSize-1] - 1
 		default:
-			candidates.first = sequences[pageSize-1] + 1
+			candidates.First = sequences[pageSize-1] + 1
 		}
 	}
 }
@@ -77,11 +77,11 @@ func (r *reader) scanAddressClaims(address common.Address, candidates sequenceRa
 func (r *reader) listCommonClaims(left, right common.Address, first Sequence) (shared []Sequence, _ error) {
 	const pageSize, maxPageCount, maxSharedCount = 128, 128, 2048
 	for pageCount := 0; pageCount < maxPageCount && len(shared) < maxSharedCount; pageCount++ {
-		leftPage, err := r.listAddressClaims(left, sequenceRange{first, r.counters.LastSequence}, false, pageSize)
+		leftPage, err := r.listAddressClaims(left, claimlog.Range{First: first, Last: r.counters.LastSequence}, false, pageSize)
 		if len(leftPage) == 0 || err != nil {
 			return shared, err
 		}
-		rightPage, err := r.listAddressClaims(right, sequenceRange{leftPage[0], r.counters.LastSequence}, false, pageSize)
+		rightPage, err := r.listAddressClaims(right, claimlog.Range{First: leftPage[0], Last: r.counters.LastSequence}, false, pageSize)
 		if len(rightPage) == 0 || err != nil {
 			return shared, err
 		}

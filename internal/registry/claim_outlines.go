@@ -3,6 +3,7 @@ package registry
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -28,7 +29,7 @@ func (v *View) outlineClaim(sequence Sequence, record *registrypb.Claim) ClaimOu
 	if subject := getSubject(record); subject != nil {
 		outline.Wallet, outline.MemberCount, outline.MembersRoot = *subject, record.GetMemberCount(), getMembersRoot(record)
 	}
-	for _, revocation := range v.settings.revocations {
+	for _, revocation := range v.settings.Revocations {
 		if revocation.GetAttestorEpoch() <= record.GetAttestorEpoch() {
 			outline.UnfreezeEpoch = revocation.GetAttestorEpoch()
 		}
@@ -51,7 +52,7 @@ func (v *View) VisitOutlines(address common.Address, firstSequence Sequence, vis
 	}
 	loader := v.newClaimLoader()
 	defer loader.closeCursors()
-	return v.scanAddressClaims(address, sequenceRange{firstSequence, v.LastSequence()}, false, func(sequence Sequence) (bool, error) {
+	return v.scanAddressClaims(address, claimlog.Range{First: firstSequence, Last: v.LastSequence()}, false, func(sequence Sequence) (bool, error) {
 		record, err := loader.loadRecord(sequence)
 		if err != nil {
 			return false, err
@@ -62,5 +63,5 @@ func (v *View) VisitOutlines(address common.Address, firstSequence Sequence, vis
 
 // IsBlockRevoked reports whether an unfreeze has withdrawn the block at height that attestorEpoch attested.
 func (v *View) IsBlockRevoked(attestorEpoch, height uint64) bool {
-	return v.settings.isRevoked(attestorEpoch, height)
+	return v.settings.IsRevoked(attestorEpoch, height)
 }

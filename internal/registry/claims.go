@@ -8,7 +8,10 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
+	"github.com/wuyan-lending/bcr/internal/registry/recentclaims"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/settlementtable"
+	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -26,7 +29,7 @@ type storedClaim struct {
 	// settlement is nil while the claim is open.
 	settlement *registrypb.Settlement
 	// settledWith is the claims that share the stored settlement.
-	settledWith sequenceRange
+	settledWith claimlog.Range
 }
 
 func (c storedClaim) getStatus() bcrv1.ClaimStatus {
@@ -158,14 +161,14 @@ func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 		return storedClaim{}, err
 	}
 	loaded := storedClaim{sequence: sequence, record: record}
-	if terms := l.recentClaims.findTerms(sequence); terms != nil && !terms.isSettled {
+	if terms := l.recentClaims.FindTerms(sequence); terms != nil && !terms.IsSettled {
 		return loaded, nil
 	}
 	key, value, err := l.settlements.SeekKey(keyspace.SettlementTable.MakeKey(uint64(sequence)))
-	if key == nil || err != nil || decodeSettlementKey(key).first > sequence {
+	if key == nil || err != nil || settlementtable.DecodeKey(key).First > sequence {
 		return loaded, err
 	}
-	loaded.settlement, loaded.settledWith = new(registrypb.Settlement), decodeSettlementKey(key)
+	loaded.settlement, loaded.settledWith = new(registrypb.Settlement), settlementtable.DecodeKey(key)
 	return loaded, l.tables.DecodeValue(key, value, loaded.settlement)
 }
 
@@ -185,8 +188,8 @@ func (l *claimLoader) loadOpenDeadline(sequence Sequence, windowMs uint64) (Cloc
 
 // loadWindowStart returns the start that a tick gave to the window of sequence, which must not exceed StartedThrough.
 func (r *reader) loadWindowStart(windowStarts *keyspace.Cursor, sequence Sequence) (ClockReading, error) {
-	if terms := r.recentClaims.findTerms(sequence); terms != nil {
-		return terms.windowStartMs, nil
+	if terms := r.recentClaims.FindTerms(sequence); terms != nil {
+		return terms.WindowStartMs, nil
 	}
 	_, value, err := windowStarts.SeekKey(keyspace.WindowStartTable.MakeKey(uint64(sequence)))
 	if err != nil {
@@ -215,4 +218,24 @@ func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(seq
 // GetPositions returns the member positions of the claim with sequence.
 func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
 	return r.getClaimValue(claimlog.Positions, sequence)
+}
+
+func (c storedClaim) getTerms() recentclaims.Terms {
+	terms := recentclaims.Terms{
+		Account: getAccount(c.record), IsInSeries: c.isInSeries(), IsSettled: c.settlement != nil,
+		Bond: c.record.GetBond(), WindowMs: c.record.GetWindowMs(), SealIndex: getSealIndex(c.record),
+	}
+	if subject := getSubject(c.record); subject != nil {
+		terms.HasSubject, terms.WalletSlots = true, walletversions.HashWallet(*subject)
+	}
+	return terms
+}
+
+// loadTerms returns the terms of the claim with sequence.
+func (l *claimLoader) loadTerms(sequence Sequence) (recentclaims.Terms, error) {
+	if terms := l.recentClaims.FindTerms(sequence); terms != nil {
+		return *terms, nil
+	}
+	stored, err := l.loadClaim(sequence)
+	return stored.getTerms(), err
 }

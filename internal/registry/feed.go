@@ -143,7 +143,7 @@ func (l *claimLoader) findFirstSeal(commitIndex CommitIndex) (Sequence, error) {
 // appendDecision appends a decision without a kind, and moves the cursor past it.
 func (p *feedPage) appendDecision(commitIndex CommitIndex, ordinal uint32, clockMs ClockReading) *bcrv1.Decision {
 	decision := &bcrv1.Decision{
-		Cursor:  &bcrv1.Cursor{RegistryEpoch: p.settings.epoch, CommitIndex: uint64(commitIndex), Ordinal: ordinal},
+		Cursor:  &bcrv1.Cursor{RegistryEpoch: p.settings.Epoch, CommitIndex: uint64(commitIndex), Ordinal: ordinal},
 		ClockMs: uint64(clockMs),
 	}
 	p.decisions = append(p.decisions, decision)

@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/fingerprint"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
@@ -39,8 +40,8 @@ func TestEditedInitialStateIsRefused(t *testing.T) {
 		config := state.Config
 		config.Genesis = new(*config.Genesis)
 		edit(config.Genesis)
-		peerFingerprint := []byte(registry.ComputeFingerprint(config.Genesis))
-		require.ErrorContains(t, registry.ComputeFingerprint(state.Config.Genesis).CheckPeer(peerFingerprint), "differ in "+field)
+		peerFingerprint := []byte(fingerprint.Compute(config.Genesis))
+		require.ErrorContains(t, fingerprint.Compute(state.Config.Genesis).CheckPeer(peerFingerprint), "differ in "+field)
 		state.Restart(func() {
 			_, err := registry.Open(config)
 			require.ErrorContains(t, err, "differs in "+field+" from")
@@ -57,17 +58,17 @@ func TestEditedInitialStateIsRefused(t *testing.T) {
 func TestChainIDCanBeAddedAndCredentialsRotated(t *testing.T) {
 	state := newRegistry(t, func(config *registry.Config) { config.Genesis.Source.ChainID = 0 })
 	document, expected := state.Config.Genesis, hashState(t, state)
-	withoutChain := registry.ComputeFingerprint(document)
+	withoutChain := fingerprint.Compute(document)
 	state.Restart(func() {
 		document.Source.ChainID, document.CACertificate, document.OperatorTokenHash = 1, "rotated", common.Hash{1}
 	})
 	require.Equal(t, expected, hashState(t, state))
 
-	withChain := registry.ComputeFingerprint(document)
+	withChain := fingerprint.Compute(document)
 	require.NoError(t, withoutChain.CheckPeer([]byte(withChain)))
 	require.NoError(t, withChain.CheckPeer([]byte(withoutChain)))
 	document.Source.ChainID = 10
-	require.ErrorContains(t, withChain.CheckPeer([]byte(registry.ComputeFingerprint(document))), "differ in source.chain_id")
+	require.ErrorContains(t, withChain.CheckPeer([]byte(fingerprint.Compute(document))), "differ in source.chain_id")
 }
 
 func TestChainIDCannotBeChangedOrRemoved(t *testing.T) {

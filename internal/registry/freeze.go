@@ -16,11 +16,11 @@ import (
 )
 
 func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
-	first, err := t.settings.verifyCheckpoint(conflict.GetFirst())
+	first, err := t.settings.VerifyCheckpoint(conflict.GetFirst())
 	if err != nil {
 		return err
 	}
-	second, err := t.settings.verifyCheckpoint(conflict.GetSecond())
+	second, err := t.settings.VerifyCheckpoint(conflict.GetSecond())
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
 
 // conflictsWithEarlierEpoch reports whether a committed checkpoint that is not revoked has another chain at the height of signed.
 func (r *reader) conflictsWithEarlierEpoch(signed ledger.Checkpoint) (bool, error) {
-	if latest := r.settings.checkpoint; latest == nil || signed.Height > latest.Height {
+	if latest := r.settings.Checkpoint; latest == nil || signed.Height > latest.Height {
 		return false, nil
 	}
 	for {
@@ -47,15 +47,15 @@ func (r *reader) conflictsWithEarlierEpoch(signed ledger.Checkpoint) (bool, erro
 		case apierror.ReasonOf(err) == apierror.NotFound:
 		case err != nil:
 			return false, err
-		case committed != signed && !r.settings.isRevoked(signed.AttestorEpoch, signed.Height):
+		case committed != signed && !r.settings.IsRevoked(signed.AttestorEpoch, signed.Height):
 			return true, nil
 		}
 	}
 }
 
 func (t *transaction) freezeRegistry() {
-	if !t.settings.frozen {
-		t.editSettings().frozen = true
+	if !t.settings.Frozen {
+		t.editSettings().Frozen = true
 	}
 }
 
@@ -67,29 +67,29 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 		return err
 	}
 	revocation := &registrypb.Revocation{AttestorEpoch: attestors.Epoch, LastGoodHeight: unfreeze.GetLastGoodHeight()}
-	if !t.settings.frozen {
+	if !t.settings.Frozen {
 		if isRetry, err := t.isRepeatedUnfreeze(attestors, unfreeze.GetLastGoodHeight()); isRetry || err != nil {
 			return err
 		}
 		return apierror.New(apierror.FailedPrecondition, "registry is not frozen")
 	}
-	if attestors.Epoch <= t.settings.attestors.Epoch {
+	if attestors.Epoch <= t.settings.Attestors.Epoch {
 		return apierror.New(apierror.InvalidArgument,
-			"attestor epoch %d is not above the frozen epoch %d", attestors.Epoch, t.settings.attestors.Epoch)
+			"attestor epoch %d is not above the frozen epoch %d", attestors.Epoch, t.settings.Attestors.Epoch)
 	}
 	if t.rulesVersion >= 4 {
 		revocation.Attestors = attestors.ToProto()
 	}
 	t.lowerRevokedFirstHeights(revocation.GetLastGoodHeight())
 	edited := t.editSettings()
-	edited.frozen, edited.attestors = false, attestors
-	edited.revocations = append(slices.Clip(edited.revocations), revocation)
-	if edited.checkpoint, err = t.findLatestValidCheckpoint(); err != nil {
+	edited.Frozen, edited.Attestors = false, attestors
+	edited.Revocations = append(slices.Clip(edited.Revocations), revocation)
+	if edited.Checkpoint, err = t.findLatestValidCheckpoint(); err != nil {
 		return err
 	}
 	if t.rulesVersion > 0 {
-		if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.checkpoint != nil {
-			revocation.UnattestedCount -= edited.checkpoint.Height
+		if revocation.UnattestedCount = revocation.GetLastGoodHeight(); edited.Checkpoint != nil {
+			revocation.UnattestedCount -= edited.Checkpoint.Height
 		}
 	}
 	if err := t.revokeSeriesClaims(revocation.GetLastGoodHeight()); err != nil {
@@ -103,13 +103,13 @@ func (t *transaction) applyUnfreeze(unfreeze *registrypb.Unfreeze) error {
 // isRepeatedUnfreeze reports whether an earlier unfreeze has installed attestors with lastGoodHeight. One from before rules
 // version 4 has not stored its set, which is the current one or else has signed the last message of its epoch, if there is one.
 func (t *transaction) isRepeatedUnfreeze(attestors ledger.AttestorSet, lastGoodHeight uint64) (bool, error) {
-	index := slices.IndexFunc(t.settings.revocations, func(earlier *registrypb.Revocation) bool {
+	index := slices.IndexFunc(t.settings.Revocations, func(earlier *registrypb.Revocation) bool {
 		return earlier.GetAttestorEpoch() == attestors.Epoch && earlier.GetLastGoodHeight() == lastGoodHeight
 	})
 	if index < 0 {
 		return false, nil
 	}
-	installed := cmp.Or(t.settings.revocations[index].GetAttestors(), t.settings.attestors.ToProto())
+	installed := cmp.Or(t.settings.Revocations[index].GetAttestors(), t.settings.Attestors.ToProto())
 	if installed.GetEpoch() == attestors.Epoch || t.rulesVersion < 4 {
 		return proto.Equal(installed, attestors.ToProto()), nil
 	}
@@ -127,7 +127,7 @@ type SignedMessage struct {
 // FindLastSignedMessage returns the rotation that ended the attestor epoch, or else its last checkpoint. It returns nil if there
 // is neither, in which case no evidence of the registry has signatures of epoch.
 func (r *reader) FindLastSignedMessage(epoch uint64) (*SignedMessage, error) {
-	sourceID := r.settings.source.ID
+	sourceID := r.settings.Source.ID
 	rotation, err := r.FindRotationFrom(epoch)
 	if err != nil {
 		return nil, err
@@ -161,7 +161,7 @@ func (r *reader) FindRotationFrom(epoch uint64) (*ledger.Rotation, error) {
 // findLatestValidCheckpoint returns the last committed checkpoint that is not revoked, or nil.
 func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
 	id, err := checkpointtable.FindLastThrough(&r.tables, checkpointtable.ID{AttestorEpoch: math.MaxUint64, Height: math.MaxUint64})
-	for id != nil && r.settings.isRevoked(id.AttestorEpoch, id.Height) {
+	for id != nil && r.settings.IsRevoked(id.AttestorEpoch, id.Height) {
 		id, err = checkpointtable.FindLastBefore(&r.tables, *id)
 	}
 	if id == nil {
@@ -172,10 +172,10 @@ func (r *reader) findLatestValidCheckpoint() (*ledger.Checkpoint, error) {
 }
 
 // ListRevocations returns the revocation of each unfreeze, oldest first. The caller must not modify them.
-func (v *View) ListRevocations() []*registrypb.Revocation { return v.settings.revocations }
+func (v *View) ListRevocations() []*registrypb.Revocation { return v.settings.Revocations }
 
 func (v *View) listUnfreezes() (records []*bcrv1.UnfreezeRecord) {
-	for _, revocation := range v.settings.revocations {
+	for _, revocation := range v.settings.Revocations {
 		record := &bcrv1.UnfreezeRecord{
 			AttestorEpoch: revocation.GetAttestorEpoch(), LastGoodHeight: revocation.GetLastGoodHeight(), Attestors: proto.CloneOf(revocation.GetAttestors()),
 		}

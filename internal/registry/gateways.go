@@ -37,7 +37,7 @@ func EncodeGatewayRevocation(gatewayID uint64) []byte {
 }
 
 func (t *transaction) applyGatewayRevocation(gatewayID uint64) error {
-	revoked := t.settings.revokedGateways
+	revoked := t.settings.RevokedGateways
 	index, isRevoked := slices.BinarySearch(revoked, gatewayID)
 	switch {
 	case gatewayID == 0:
@@ -47,13 +47,13 @@ func (t *transaction) applyGatewayRevocation(gatewayID uint64) error {
 	case len(revoked) == maxRevokedGateways:
 		return apierror.New(apierror.LimitExceeded, "%d gateways are revoked, which is the limit: rotate the certificate authority instead", maxRevokedGateways)
 	}
-	t.editSettings().revokedGateways = slices.Insert(slices.Clone(revoked), index, gatewayID)
+	t.editSettings().RevokedGateways = slices.Insert(slices.Clone(revoked), index, gatewayID)
 	return nil
 }
 
 // CheckGateway returns a retryable refusal if the operator has revoked the gateway.
 func (r *reader) CheckGateway(gatewayID uint64) error {
-	if _, isRevoked := slices.BinarySearch(r.settings.revokedGateways, gatewayID); isRevoked {
+	if _, isRevoked := slices.BinarySearch(r.settings.RevokedGateways, gatewayID); isRevoked {
 		return apierror.New(apierror.Unavailable, "the operator has revoked gateway %d", gatewayID)
 	}
 	return nil
@@ -69,9 +69,9 @@ func (t *transaction) checkGatewayVerification(seal pendingSeal) error {
 	if err := t.CheckGateway(verification.GetGatewayId()); err != nil {
 		return err
 	}
-	if verification.GetRegistryEpoch() != t.settings.epoch {
+	if verification.GetRegistryEpoch() != t.settings.Epoch {
 		return apierror.New(apierror.HeadersMissing, "gateway %d has the headers of registry epoch %d, but the current epoch is %d",
-			verification.GetGatewayId(), verification.GetRegistryEpoch(), t.settings.epoch)
+			verification.GetGatewayId(), verification.GetRegistryEpoch(), t.settings.Epoch)
 	}
 	committed, err := t.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
 	if err != nil && apierror.ReasonOf(err) != apierror.NotFound {

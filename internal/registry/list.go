@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/statuscounts"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -48,7 +49,7 @@ func (q ClaimQuery) matchesClaim(stored storedClaim) bool {
 }
 
 // scanCandidates calls visit, in the order of query, for each claim of candidates that query may select.
-func (v *View) scanCandidates(query ClaimQuery, candidates sequenceRange, visit func(Sequence) (bool, error)) error {
+func (v *View) scanCandidates(query ClaimQuery, candidates claimlog.Range, visit func(Sequence) (bool, error)) error {
 	if address := cmp.Or(query.Subject, query.Account); address != nil {
 		return v.scanAddressClaims(*address, candidates, query.NewestFirst, visit)
 	}
@@ -56,7 +57,7 @@ func (v *View) scanCandidates(query ClaimQuery, candidates sequenceRange, visit 
 		Tables: &v.tables, LastSequence: v.LastSequence(), Status: query.Status, IsDescending: query.NewestFirst,
 		RequiresSeries: query.SeriesID != 0, ExcludesSeries: query.ExcludeSeries, RequiresDisproof: query.HasLateEvidence != nil && *query.HasLateEvidence,
 	}
-	return counted.ScanCandidates(candidates.first, candidates.last, visit)
+	return counted.ScanCandidates(candidates.First, candidates.Last, visit)
 }
 
 // ListClaims returns one page of the claims that query selects.
@@ -77,7 +78,7 @@ func (v *View) ListClaims(query ClaimQuery) (*bcrv1.ListClaimsResponse, error) {
 	defer loader.closeCursors()
 	response := &bcrv1.ListClaimsResponse{CommitIndex: uint64(v.CommitIndex())}
 	scannedCount, pageBytes := 0, 0
-	err := v.scanCandidates(query, sequenceRange{first, last}, func(sequence Sequence) (bool, error) {
+	err := v.scanCandidates(query, claimlog.Range{First: first, Last: last}, func(sequence Sequence) (bool, error) {
 		if scannedCount++; scannedCount > maxListScanCount || len(response.Claims) == pageSize || pageBytes >= maxPageBytes {
 			response.NextSequence = uint64(sequence)
 			return false, nil

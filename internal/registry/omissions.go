@@ -25,7 +25,7 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 	if target.settlement != nil {
 		return answerLateRefutation(target, omission)
 	}
-	if t.settings.hasRevokedCheckpoint(target.record) {
+	if t.settings.HasRevokedCheckpoint(target.record) {
 		return Result{}, apierror.New(apierror.Frozen, "claim %s has a revoked checkpoint and is about to be void", getID(target.record))
 	}
 	proof, err := t.verifyOmission(target, omission)
@@ -186,7 +186,7 @@ func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedC
 
 // verifyOmission checks that the event of omission is in the scope of target, is no member, and is attested.
 func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
-	if err := r.settings.checkNotFrozen(); err != nil {
+	if err := r.settings.CheckNotFrozen(); err != nil {
 		return nil, err
 	}
 	proof, err := decodeProof(omission.GetPackedProof(), omission.GetProof())
@@ -194,7 +194,7 @@ func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omissio
 		return nil, err
 	}
 	record := target.record
-	if r.settings.isRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
+	if r.settings.IsRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
 		return nil, apierror.New(apierror.InvalidProof, "event height %d is above the last good height of attestor epoch %d",
 			proof.Event.Height, record.GetAttestorEpoch())
 	}
@@ -212,6 +212,6 @@ func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omissio
 	if err != nil {
 		return nil, err
 	}
-	scope := getScope(record, r.settings.source.ID, filter)
-	return &proof, scope.VerifyOmission(r.settings.source, checkpoint, members, &proof)
+	scope := getScope(record, r.settings.Source.ID, filter)
+	return &proof, scope.VerifyOmission(r.settings.Source, checkpoint, members, &proof)
 }

@@ -18,12 +18,12 @@ func EncodeOperatorCommand(id commandid.ID, command []byte) []byte {
 }
 
 func (t *transaction) applyOperatorCommand(command *registrypb.Command, entry *statemachine.Entry) (result Result, err error) {
-	id, lastIndex := command.GetOperatorCommandId(), t.settings.operatorIndex
+	id, lastIndex := command.GetOperatorCommandId(), t.settings.OperatorIndex
 	switch {
 	case CommitIndex(id.GetAfterIndex()) >= entry.Index:
 		return Result{}, apierror.New(apierror.FailedPrecondition, "the command id names commit index %d, but the last one is %d", id.GetAfterIndex(), entry.Index-1)
 	case CommitIndex(id.GetAfterIndex()) >= lastIndex:
-	case id.GetNonce() == t.settings.operatorNonce:
+	case id.GetNonce() == t.settings.OperatorNonce:
 		return Result{CommitIndex: lastIndex}, nil
 	default:
 		return Result{}, apierror.New(apierror.Superseded,
@@ -33,16 +33,16 @@ func (t *transaction) applyOperatorCommand(command *registrypb.Command, entry *s
 		result, err = t.dispatchCommand(command, entry)
 	}
 	edited := t.editSettings()
-	if edited.operatorIndex, edited.operatorNonce = entry.Index, id.GetNonce(); err != nil {
-		edited.operatorNonce = 0
+	if edited.OperatorIndex, edited.OperatorNonce = entry.Index, id.GetNonce(); err != nil {
+		edited.OperatorNonce = 0
 	}
 	return result, err
 }
 
 // CheckOperatorCommand returns Superseded unless the operator's last command has id. v must reflect the command with id.
 func (v *View) CheckOperatorCommand(id commandid.ID) error {
-	if v.settings.operatorNonce != id.Nonce {
-		return apierror.New(apierror.Superseded, "the command is abandoned, because a later command of the operator was applied at commit index %d", v.settings.operatorIndex)
+	if v.settings.OperatorNonce != id.Nonce {
+		return apierror.New(apierror.Superseded, "the command is abandoned, because a later command of the operator was applied at commit index %d", v.settings.OperatorIndex)
 	}
 	return nil
 }

@@ -3,14 +3,9 @@ package registry
 import (
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
-
-// PackNumber numbers the packs that hold a sealed claim's body in seal order, from 1 and without gaps.
-type PackNumber uint64
 
 // Pack is a pack that holds a sealed claim's body. Several may have one name.
 type Pack struct {
@@ -57,22 +52,6 @@ type pendingPack struct {
 	number PackNumber
 }
 
-// checkPackIsDurable returns StaleSeal if pack may have been collected, or may not be on a majority of the current voters.
-func (s *settings) checkPackIsDurable(pack *registrypb.PackReference, entry *statemachine.Entry) error {
-	if archiveIndex := pack.GetArchiveIndex(); archiveIndex != 0 {
-		if archiveIndex != s.archive.GetUrlIndex() || !s.archive.GetAllowsEviction() {
-			return apierror.New(apierror.StaleSeal, "pack was written to the archive of commit index %d, which has been replaced or allows no eviction", archiveIndex)
-		}
-		return nil
-	}
-	if entry.Index > CommitIndex(pack.GetKeepUntilIndex()) || entry.Term != pack.GetTerm() || entry.ConfigurationIndex != CommitIndex(pack.GetConfigurationIndex()) {
-		return apierror.New(apierror.StaleSeal,
-			"body was written in term %d under configuration %d and kept until index %d, but the seal has term %d, configuration %d and index %d",
-			pack.GetTerm(), pack.GetConfigurationIndex(), pack.GetKeepUntilIndex(), entry.Term, entry.ConfigurationIndex, entry.Index)
-	}
-	return nil
-}
-
 // registerPack returns the number of pack, which holds the body of the claim with sequence.
 func (t *transaction) registerPack(pack *pendingPack, sequence Sequence) PackNumber {
 	if pack.number != 0 {
@@ -82,8 +61,8 @@ func (t *transaction) registerPack(pack *pendingPack, sequence Sequence) PackNum
 		Name: pack.reference.GetName(), Size: pack.reference.GetSize(), FirstSequence: uint64(sequence),
 		IsArchived: pack.reference.GetArchiveIndex() != 0, MembersRoot: pack.membersRoot,
 	}
-	if stored.GetIsArchived() && !t.settings.hasArchivedPack {
-		t.editSettings().hasArchivedPack = true
+	if stored.GetIsArchived() && !t.settings.HasArchivedPack {
+		t.editSettings().HasArchivedPack = true
 	}
 	pack.number = t.GetPackCount() + 1
 	t.appendValue(claimlog.Packs, uint64(pack.number), registrypb.AppendEncoded(nil, stored))
@@ -109,7 +88,7 @@ func (v *View) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ 
 		}
 		packs = append(packs, Pack{
 			Number: number, Name: common.Hash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),
-			IsArchived: stored.GetIsArchived() && number > v.settings.restoredPackCount, MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
+			IsArchived: stored.GetIsArchived() && number > v.settings.RestoredPackCount, MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
 		})
 	}
 	return packs, nil

@@ -16,7 +16,7 @@ func (r *reader) GetPolicyCatalog() (policy.Catalog, error) {
 }
 
 func (r *reader) getPolicyCatalog(rulesVersion uint32) (catalog policy.Catalog, err error) {
-	catalog = policy.Catalog{Chain: policy.Chain(r.settings.source.ChainID), Date: r.settings.policyDate}
+	catalog = policy.Catalog{Chain: policy.Chain(r.settings.Source.ChainID), Date: r.settings.PolicyDate}
 	if catalog.Date == "" {
 		catalog.Date, err = r.inferPolicyDate(rulesVersion)
 	}
@@ -57,11 +57,11 @@ func (r *reader) inferPolicyDate(rulesVersion uint32) (string, error) {
 
 // recordPolicyDate must precede each command that can change the result of inferPolicyDate.
 func (t *transaction) recordPolicyDate() error {
-	if t.settings.policyDate != "" || !t.followsRules(3) {
+	if t.settings.PolicyDate != "" || !t.followsRules(3) {
 		return nil
 	}
 	date, err := t.inferPolicyDate(t.rulesVersion)
-	t.editSettings().policyDate = date
+	t.editSettings().PolicyDate = date
 	return err
 }
 
@@ -78,6 +78,6 @@ func (t *transaction) applyPolicyDate(date string) error {
 	case date < catalog.Date:
 		return apierror.New(apierror.FailedPrecondition, "policy_date %.20q precedes the registry's %s, and a bare name never loses terms", date, catalog.Date)
 	}
-	t.editSettings().policyDate = date
+	t.editSettings().PolicyDate = date
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/recentclaims"
 	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 )
 
@@ -31,11 +32,11 @@ func (t *transaction) prefetchSeals(seals []decodedSeal) {
 }
 
 // prefetchSettlements is prefetchSeals for the finalization of claims.
-func (t *transaction) prefetchSettlements(claims []claimTerms) {
+func (t *transaction) prefetchSettlements(claims []recentclaims.Terms) {
 	accounts := make([]common.Address, 0, prefetchedClaimCount)
 	for i := range claims {
-		accounts = append(accounts, claims[i].account)
-		t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, claims[i].walletSlots)
+		accounts = append(accounts, claims[i].Account)
+		t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, claims[i].WalletSlots)
 	}
 	t.addresses.PrefetchRows(&t.cache.prefetches, accounts)
 }

@@ -21,7 +21,7 @@ type (
 func NewEventQuery(filter *claim.Filter) EventQuery { return matchindex.NewQuery(filter) }
 
 func (r *reader) getMatchIndex() matchindex.Index {
-	return matchindex.Index{Tables: &r.tables, IsRevoked: r.settings.isRevoked}
+	return matchindex.Index{Tables: &r.tables, IsRevoked: r.settings.IsRevoked}
 }
 
 // FindEvent returns the latest indexed event of the wallet that matches query at or after firstHeight, or nil. A seal indexes

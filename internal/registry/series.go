@@ -17,7 +17,7 @@ func (t *transaction) applyAddSeries(message *bcrv1.SeriesDefinition) error {
 	if err != nil {
 		return err
 	}
-	firstHeight := t.settings.resolveFirstHeight(definition.FirstHeight)
+	firstHeight := t.settings.ResolveFirstHeight(definition.FirstHeight)
 	activeCount := 0
 	for _, series := range t.series {
 		if series.GetRetired() {
@@ -42,7 +42,7 @@ func (t *transaction) applyAddSeries(message *bcrv1.SeriesDefinition) error {
 		return apierror.New(apierror.FailedPrecondition, "%d series are active, which is the limit: retire one first", activeCount)
 	}
 	filterID, err := t.findFilterID(definition.Filter.Hash())
-	if err := cmp.Or(err, t.settings.limits.Check(definition.Bond, definition.WindowMs)); err != nil {
+	if err := cmp.Or(err, t.settings.Limits.Check(definition.Bond, definition.WindowMs)); err != nil {
 		return err
 	}
 	if filterID == 0 {
@@ -54,22 +54,10 @@ func (t *transaction) applyAddSeries(message *bcrv1.SeriesDefinition) error {
 	return nil
 }
 
-// resolveFirstHeight returns the first height of a new series, or nil if the first checkpoint is to set it.
-func (s *settings) resolveFirstHeight(requested *uint64) *uint64 {
-	switch {
-	case requested != nil:
-		return new(max(*requested, s.source.FirstHeight))
-	case s.checkpoint != nil:
-		return new(s.checkpoint.Height)
-	default:
-		return nil
-	}
-}
-
 // lowerRevokedFirstHeights starts each active series that began on the revoked chain at its first revoked height, because the
 // true chain may be shorter.
 func (t *transaction) lowerRevokedFirstHeights(lastGoodHeight uint64) {
-	firstRevokedHeight, latest := max(addSaturating(lastGoodHeight, 1), t.settings.source.FirstHeight), t.settings.checkpoint
+	firstRevokedHeight, latest := max(addSaturating(lastGoodHeight, 1), t.settings.Source.FirstHeight), t.settings.Checkpoint
 	for _, series := range t.series {
 		if height := series.GetFirstHeight(); t.followsRules(4) && !series.GetRetired() && latest != nil && firstRevokedHeight < height && height <= latest.Height {
 			t.editSeries(series.GetId()).FirstHeight = &firstRevokedHeight
@@ -107,7 +95,7 @@ func (t *transaction) retractCoverage(series *registrypb.Series, gap claim.Range
 func (t *transaction) applyDesignatedAccounts(message *bcrv1.DesignatedAccounts) error {
 	accounts, err := claim.DesignatedAccountsFromProto(message)
 	if err == nil {
-		t.editSettings().designated = accounts
+		t.editSettings().Designated = accounts
 	}
 	return err
 }

@@ -108,7 +108,7 @@ func (l *claimLoader) listDueClaims(series *registrypb.Series, maxCount int) (du
 			if err != nil {
 				return nil, err
 			}
-			if deadline > l.counters.ClockMs || !l.settings.hasQuorumPassed(next) {
+			if deadline > l.counters.ClockMs || !l.hasQuorumPassed(next) {
 				break
 			}
 			next.settlement = &registrypb.Settlement{Status: statusFinal, DeadlineClockMs: uint64(deadline)}

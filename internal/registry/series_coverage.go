@@ -211,7 +211,7 @@ func (v *View) ListSeries() (*bcrv1.ListSeriesResponse, error) {
 		response.Series = append(response.Series, described)
 	}
 	for i, described := range response.GetSeries() {
-		described.LostHeight = findLostHeight(response.GetSeries(), filters, i)
+		described.LostHeight = seriesruns.FindLostHeight(response.GetSeries(), filters, i)
 	}
 	return response, nil
 }

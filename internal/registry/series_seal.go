@@ -57,10 +57,10 @@ func (r *reader) checkSeriesRange(record *registrypb.Claim) (isValidEnd bool, _ 
 			claimed, series.GetName(), seriesruns.GetGap(series, len(series.GetRuns())).From)
 	}
 	// After an unfreeze, the last gap of a retired series can end above the checkpoint. It is then a tail until the chain reaches its end.
-	latest := r.settings.checkpoint
+	latest := r.settings.Checkpoint
 	isTail := gap.End == seriesruns.EndOfLedger || seriesruns.AcceptsRepairs(series) && latest != nil && claim.Bound{Height: latest.Height + 1}.IsBefore(gap.End)
 	isFragmented := isTail && countFragments(series) >= maxUnreservedRuns
-	if (isFragmented || r.counters.ClockMs < ClockReading(series.GetReservedUntilMs())) && r.settings.isExcludedByReservation(record) {
+	if (isFragmented || r.counters.ClockMs < ClockReading(series.GetReservedUntilMs())) && r.isExcludedByReservation(record) {
 		return false, r.newRefusal(apierror.FailedPrecondition, "series %s is reserved for designated keepers after a false claim", series.GetName())
 	}
 	if !isTail || claimed.End.LogIndex != 0 {
@@ -103,13 +103,13 @@ func (r *reader) checkSeriesMembers(record *registrypb.Claim, members []ledger.E
 }
 
 // isExcludedByReservation reports whether there are designated keepers, and the account of record is not one of them.
-func (s *settings) isExcludedByReservation(record *registrypb.Claim) bool {
-	return len(s.designated.Keepers) > 0 && !slices.Contains(s.designated.Keepers, getAccount(record))
+func (s *state) isExcludedByReservation(record *registrypb.Claim) bool {
+	return len(s.settings.Designated.Keepers) > 0 && !slices.Contains(s.settings.Designated.Keepers, getAccount(record))
 }
 
 // reserveSeries lets the designated keepers replace the disproved claim before its author can claim the range again.
 func (t *transaction) reserveSeries(disproved *registrypb.Claim) {
-	if t.settings.isExcludedByReservation(disproved) {
+	if t.isExcludedByReservation(disproved) {
 		t.editSeries(disproved.GetSeriesId()).ReservedUntilMs = uint64(t.counters.ClockMs + reservationMs)
 	}
 }

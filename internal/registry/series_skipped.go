@@ -18,7 +18,7 @@ func (t *transaction) applyOversizedBlock(block *registrypb.OversizedBlock) erro
 	if seriesID == 0 || seriesID > uint64(len(t.series)) {
 		return apierror.New(apierror.NotFound, "series %d does not exist", seriesID)
 	}
-	if t.settings.isRevoked(block.GetAttestorEpoch(), height) {
+	if t.settings.IsRevoked(block.GetAttestorEpoch(), height) {
 		return apierror.New(apierror.HeadersMissing, "height %d of attestor epoch %d is revoked", height, block.GetAttestorEpoch())
 	}
 	series, skipped := t.series[seriesID-1], claim.Range{From: claim.Bound{Height: height}, End: claim.Bound{Height: height + 1}}

@@ -44,4 +44,4 @@ func (r *reader) ListSignerChanges(genesisSet common.Hash) (changes []*registryp
 }
 
 // AttestorEpoch returns the epoch of the current attestors.
-func (v *View) AttestorEpoch() uint64 { return v.settings.attestors.Epoch }
+func (v *View) AttestorEpoch() uint64 { return v.settings.Attestors.Epoch }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
 )
@@ -86,7 +87,7 @@ func (v *View) GetMaxSealedTimestamp() uint64 { return v.maxSealedTimestamp }
 // is exact for one claim. For a group, false means that its children must be examined.
 func (w *WalletReader) CoversRange(span *Span, stage Stage) (bool, error) {
 	switch {
-	case !span.IsContiguous || w.view.settings.isRevoked(span.MinAttestorEpoch, span.MaxCheckpointHeight):
+	case !span.IsContiguous || w.view.settings.IsRevoked(span.MinAttestorEpoch, span.MaxCheckpointHeight):
 		return false, nil
 	case stage == StageOpen || span.LastSequence <= w.view.counters.SettledThrough:
 		return true, nil
@@ -98,7 +99,7 @@ func (w *WalletReader) CoversRange(span *Span, stage Stage) (bool, error) {
 	if span.IsGroup() || span.LastSequence > w.view.maxFinalSequence {
 		return false, nil
 	}
-	return w.settled.containsClaim(span.LastSequence)
+	return w.settled.ContainsClaim(span.LastSequence)
 }
 
 // MayHaveStage reports whether a claim of group may have reached stage. No claim is final before the end of its window.
@@ -161,7 +162,7 @@ func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ er
 		if err != nil {
 			return nil, err
 		}
-		if (ClaimQuery{Subject: &wallet, Account: &account, Status: statusOpen}).matchesClaim(stored) && !v.settings.hasRevokedCheckpoint(stored.record) {
+		if (ClaimQuery{Subject: &wallet, Account: &account, Status: statusOpen}).matchesClaim(stored) && !v.settings.HasRevokedCheckpoint(stored.record) {
 			spans = append(spans, walletrecord.NewSpan(stored.sequence, stored.record))
 		}
 	}

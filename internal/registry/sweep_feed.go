@@ -88,7 +88,7 @@ func (v *View) ListOmissions(afterCommitIndex, throughCommitIndex CommitIndex) (
 			return true, err
 		}
 		target, err := loader.loadRecord(sequence)
-		if !v.settings.isRevoked(target.GetAttestorEpoch(), position.GetHeight()) {
+		if !v.settings.IsRevoked(target.GetAttestorEpoch(), position.GetHeight()) {
 			omissions = append(omissions, claim.StoredOmission{Sequence: uint64(sequence), Position: ledger.PositionFromProto(position)})
 		}
 		return true, err
@@ -118,7 +118,7 @@ func (v *View) GetClaimOutline(sequence Sequence) (*bcrv1.SealedClaim, error) {
 
 // GetHighestWatermark returns the watermark of the leading designated watcher, or 0.
 func (v *View) GetHighestWatermark() (highest CommitIndex) {
-	for _, watermark := range v.settings.watermarks {
+	for _, watermark := range v.settings.Watermarks {
 		highest = max(highest, CommitIndex(watermark))
 	}
 	return highest

@@ -11,5 +11,8 @@ type CommitIndex = statemachine.CommitIndex
 // Sequence numbers the claims in seal order, from 1 and without gaps.
 type Sequence = claimlog.Sequence
 
-// ClockReading is a time on the challenge clock, in milliseconds since genesis. Durations on that clock are uint64.
-type ClockReading uint64
+// PackNumber numbers the packs that hold a sealed claim's body in seal order, from 1 and without gaps.
+type PackNumber = claimlog.PackNumber
+
+// ClockReading is a time on the challenge clock.
+type ClockReading = statemachine.ClockReading

@@ -5,9 +5,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/fingerprint"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/matchindex"
 	"github.com/wuyan-lending/bcr/internal/registry/migration"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
 )
@@ -33,6 +39,39 @@ func (s *Store) upgradeGeneration(earlier *database) error {
 	}
 	s.config.Logger.Info("the state has the current format", "claims", s.latest.Load().LastSequence(), "duration", time.Since(start))
 	return nil
+}
+
+// openWithoutFingerprint opens a state that is of v0.2.0 or earlier, or has lost its marker, and compares the genesis with what
+// that state retains of its own. That excludes the limits and the sweep quorum, which commands overwrite.
+func (s *Store) openWithoutFingerprint() error {
+	original := *s.config.Genesis
+	if err := s.openCurrent(nil); err != nil {
+		return err
+	}
+	view := s.latest.Load()
+	original.Series = original.Series[:min(len(original.Series), len(view.series))]
+	if designated := view.settings.Designated; len(view.series)+len(designated.Keepers)+len(designated.Relays) == 0 {
+		original.DesignatedAccounts = claim.DesignatedAccounts{}
+	}
+	original.Source, original.Balances = view.settings.Source, make(map[common.Address]uint64)
+	if view.settings.Attestors.Epoch <= original.Attestors.Epoch {
+		original.Attestors = view.settings.Attestors
+	}
+	var record registrypb.FeedRecord
+	err := view.tables.ScanRange(keyspace.FeedTable.MakeKey(0), keyspace.FeedTable.MakeKey(1), func(key, value []byte) (bool, error) {
+		err := view.tables.DecodeValue(key, value, &record)
+		for _, balance := range record.GetGenesisBalances() {
+			original.Balances[common.HexToAddress(balance.GetAccount())] = balance.GetAmount()
+		}
+		return true, err
+	})
+	if err == nil {
+		err = s.checkGenesis(fingerprint.ComputeWithoutChain(&original))
+	}
+	if err != nil {
+		return err
+	}
+	return s.storeFingerprint()
 }
 
 // fillFromEarlierFormat is fillDatabase for the pairs of an earlier format version.
@@ -63,7 +102,7 @@ func deriveIndexes(db *database, current state) error {
 	var err error
 	for first := Sequence(1); first <= current.counters.LastSequence && err == nil; first += derivedPerTransaction {
 		err = runTransaction(func(txn *transaction) error {
-			return txn.deriveFromClaims(sequenceRange{first, min(first+derivedPerTransaction-1, txn.counters.LastSequence)})
+			return txn.deriveFromClaims(claimlog.Range{First: first, Last: min(first+derivedPerTransaction-1, txn.counters.LastSequence)})
 		})
 	}
 	for next := keyspace.WalletTable.MakeKey(); next != nil && err == nil; {
@@ -75,10 +114,10 @@ func deriveIndexes(db *database, current state) error {
 	return err
 }
 
-func (t *transaction) deriveFromClaims(sequences sequenceRange) error {
+func (t *transaction) deriveFromClaims(sequences claimlog.Range) error {
 	loader := t.newClaimLoader()
 	defer loader.closeCursors()
-	for sequence := sequences.first; sequence <= sequences.last; sequence++ {
+	for sequence := sequences.First; sequence <= sequences.Last; sequence++ {
 		stored, err := loader.loadClaim(sequence)
 		if err == nil {
 			err = t.addSpan(stored)

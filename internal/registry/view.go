@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -17,6 +18,7 @@ import (
 type View struct {
 	reader
 	commit            *commit
+	iterators         keyspace.IteratorPool
 	references        atomic.Int64
 	superseded        chan struct{}
 	getSeriesCoverage func() ([]SeriesCoverage, error)
@@ -31,6 +33,7 @@ func newView(db *database, committed state, written *commit) *View {
 		commit:     written,
 		superseded: make(chan struct{}),
 	}
+	view.tables.Iterators = &view.iterators
 	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)
 	view.getSweptSequence = sync.OnceValues(view.findSweptSequence)
 	view.references.Store(1)
@@ -53,6 +56,7 @@ func (v *View) Retain() { v.references.Add(1) }
 // Release ends the caller's use of v. The methods that cannot return an error stay usable.
 func (v *View) Release() {
 	if v.references.Add(-1) == 0 {
+		v.iterators.Close()
 		_ = v.commit.Close() // Its error has failed the database.
 		v.database.releaseReference()
 	}
@@ -65,33 +69,33 @@ func (v *View) Superseded() <-chan struct{} { return v.superseded }
 func (v *View) CommitIndex() CommitIndex { return v.counters.CommitIndex }
 
 // Epoch returns the registry epoch.
-func (v *View) Epoch() uint64 { return v.settings.epoch }
+func (v *View) Epoch() uint64 { return v.settings.Epoch }
 
 // Source returns the registry's source. Its ChainID is that of this replica's genesis file.
-func (v *View) Source() ledger.Source { return v.settings.source }
+func (v *View) Source() ledger.Source { return v.settings.Source }
 
 // Attestors returns the current attestor set. The caller must not modify it.
-func (v *View) Attestors() ledger.AttestorSet { return v.settings.attestors }
+func (v *View) Attestors() ledger.AttestorSet { return v.settings.Attestors }
 
 // ClockMs returns the challenge clock.
 func (v *View) ClockMs() ClockReading { return v.counters.ClockMs }
 
 // IsFrozen reports whether conflicting checkpoints have frozen the registry.
-func (v *View) IsFrozen() bool { return v.settings.frozen }
+func (v *View) IsFrozen() bool { return v.settings.Frozen }
 
 // Limits returns the bounds on new claims.
-func (v *View) Limits() claim.Limits { return v.settings.limits }
+func (v *View) Limits() claim.Limits { return v.settings.Limits }
 
 // SweepQuorum returns the designated watchers and their threshold. The caller must not modify it.
-func (v *View) SweepQuorum() claim.SweepQuorum { return v.settings.sweep }
+func (v *View) SweepQuorum() claim.SweepQuorum { return v.settings.Sweep }
 
 // DesignatedAccounts returns the designated keepers and relays. The caller must not modify them.
-func (v *View) DesignatedAccounts() claim.DesignatedAccounts { return v.settings.designated }
+func (v *View) DesignatedAccounts() claim.DesignatedAccounts { return v.settings.Designated }
 
 // IsDesignated reports whether account is a designated watcher, keeper or relay.
 func (v *View) IsDesignated(account common.Address) bool {
-	return slices.Contains(v.settings.sweep.Watchers, account) ||
-		slices.Contains(v.settings.designated.Keepers, account) || slices.Contains(v.settings.designated.Relays, account)
+	return slices.Contains(v.settings.Sweep.Watchers, account) ||
+		slices.Contains(v.settings.Designated.Keepers, account) || slices.Contains(v.settings.Designated.Relays, account)
 }
 
 // LastSequence returns the sequence of the newest claim, which equals the number of claims.
@@ -102,23 +106,23 @@ func (v *View) OldestOpenSequence() Sequence { return v.counters.SettledThrough 
 
 // LatestCheckpoint returns the latest committed checkpoint that is not revoked, if there is one.
 func (v *View) LatestCheckpoint() (ledger.Checkpoint, bool) {
-	if v.settings.checkpoint == nil {
+	if v.settings.Checkpoint == nil {
 		return ledger.Checkpoint{}, false
 	}
-	return *v.settings.checkpoint, true
+	return *v.settings.Checkpoint, true
 }
 
 // HasCurrentCheckpoint reports whether a checkpoint has been committed since genesis and the last restore or unfreeze.
 func (v *View) HasCurrentCheckpoint() bool {
-	latest := v.settings.checkpoint
-	return latest != nil && !v.settings.awaitsCheckpoint && latest.AttestorEpoch >= v.UnfreezeEpoch()
+	latest := v.settings.Checkpoint
+	return latest != nil && !v.settings.AwaitsCheckpoint && latest.AttestorEpoch >= v.UnfreezeEpoch()
 }
 
 // LastGoodHeights returns, for each unfreeze from the oldest, the height up to which verified headers stay
 // valid. That is the height of the last remaining checkpoint, or 0: later ones are proven consistent only with it.
 func (v *View) LastGoodHeights() []uint64 {
 	var heights []uint64
-	for _, revocation := range v.settings.revocations {
+	for _, revocation := range v.settings.Revocations {
 		heights = append(heights, revocation.GetLastGoodHeight()-revocation.GetUnattestedCount())
 	}
 	return heights
@@ -126,8 +130,8 @@ func (v *View) LastGoodHeights() []uint64 {
 
 // UnfreezeEpoch returns the attestor epoch that the latest unfreeze started, or 0.
 func (v *View) UnfreezeEpoch() uint64 {
-	if count := len(v.settings.revocations); count > 0 {
-		return v.settings.revocations[count-1].GetAttestorEpoch()
+	if count := len(v.settings.Revocations); count > 0 {
+		return v.settings.Revocations[count-1].GetAttestorEpoch()
 	}
 	return 0
 }
@@ -140,15 +144,15 @@ func (v *View) HasFilter(filter *claim.Filter) (bool, error) {
 
 // GetRegistry returns the registry's settings and counters.
 func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
-	stored := v.settings.toProto()
+	stored := v.settings.ToProto()
 	response := &bcrv1.GetRegistryResponse{
 		CommitIndex:        uint64(v.counters.CommitIndex),
-		RegistryId:         v.settings.registryID.Hex(),
-		RegistryEpoch:      v.settings.epoch,
-		Source:             v.settings.source.ToProto(v.settings.attestors),
+		RegistryId:         v.settings.RegistryID.Hex(),
+		RegistryEpoch:      v.settings.Epoch,
+		Source:             v.settings.Source.ToProto(v.settings.Attestors),
 		Checkpoint:         stored.GetCheckpoint(),
 		ClockMs:            uint64(v.counters.ClockMs),
-		Frozen:             v.settings.frozen,
+		Frozen:             v.settings.Frozen,
 		Limits:             stored.GetLimits(),
 		SweepThreshold:     stored.GetSweep().GetThreshold(),
 		ClaimCount:         uint64(v.counters.LastSequence),
@@ -156,10 +160,10 @@ func (v *View) GetRegistry() *bcrv1.GetRegistryResponse {
 		DesignatedAccounts: stored.GetDesignatedAccounts(),
 		UnfreezeEpoch:      v.UnfreezeEpoch(),
 	}
-	seriesWatermarks := v.settings.listWatermarks(true)
+	seriesWatermarks := v.settings.ListWatermarks(true)
 	for i, watcher := range stored.GetSweep().GetWatchers() {
 		response.DesignatedWatchers = append(response.DesignatedWatchers,
-			&bcrv1.WatcherProgress{Watcher: watcher, CommitIndex: v.settings.watermarks[i], SeriesCommitIndex: seriesWatermarks[i]})
+			&bcrv1.WatcherProgress{Watcher: watcher, CommitIndex: v.settings.Watermarks[i], SeriesCommitIndex: seriesWatermarks[i]})
 	}
 	return response
 }

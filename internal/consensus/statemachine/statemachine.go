@@ -10,6 +10,9 @@ const RulesVersion = 5
 // CommitIndex is the position of a committed entry in the log. The initial state has index 0.
 type CommitIndex uint64
 
+// ClockReading is a time on the challenge clock, in milliseconds since genesis. Durations on that clock are uint64.
+type ClockReading uint64
+
 // Tick advances the challenge clock.
 type Tick struct {
 	// CreditMs is added to the clock. It may be 0.

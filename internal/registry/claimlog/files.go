@@ -19,6 +19,12 @@ import (
 // Sequence numbers the claims in seal order, from 1 and without gaps.
 type Sequence uint64
 
+// Range is the claims from First through Last.
+type Range struct{ First, Last Sequence }
+
+// PackNumber numbers the packs that hold a sealed claim's body in seal order, from 1 and without gaps.
+type PackNumber uint64
+
 // Kind is one of the logs. The values of Packs are keyed by pack number, and the others by Sequence.
 type Kind int
 

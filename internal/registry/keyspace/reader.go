@@ -50,6 +50,8 @@ type Source interface {
 type Reader struct {
 	Source Source
 	Health
+	// Iterators is nil unless Source is immutable.
+	Iterators *IteratorPool
 }
 
 // FindKeyBefore returns a copy of the last key of table that precedes upper, or nil.

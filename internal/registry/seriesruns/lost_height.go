@@ -1,4 +1,4 @@
-package registry
+package seriesruns
 
 import (
 	"math"
@@ -8,8 +8,8 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// findLostHeight returns Series.lost_height of listed[index]. filters has the filter of each element of listed.
-func findLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) *uint64 {
+// FindLostHeight returns Series.lost_height of listed[index]. filters has the filter of each element of listed.
+func FindLostHeight(listed []*bcrv1.Series, filters []*claim.Filter, index int) *uint64 {
 	retired := listed[index]
 	if !retired.GetRetired() || retired.GetRetractionCount() == 0 {
 		return nil

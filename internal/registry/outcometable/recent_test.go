@@ -1,10 +1,12 @@
-package registry
+package outcometable
 
 import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 )
 
@@ -12,13 +14,13 @@ func TestCacheNeverReportsAStoredOutcomeAbsent(t *testing.T) {
 	makeID := func(commitIndex uint64) common.Hash {
 		return common.Hash(keyspace.AppendNumbers(nil, commitIndex, 0, 0, 0))
 	}
-	const lastIndex = 3*outcomeGenerationSize + 10
-	cache := newWriterCache(&counters{})
+	const lastIndex = 3*generationSize + 10
+	cache := NewRecentIDs(0)
 	for index := uint64(1); index <= lastIndex; index++ {
-		require.True(t, cache.isOutcomeAbsent(makeID(index), CommitIndex(index-min(index, outcomeGenerationSize))))
-		cache.addOutcome(makeID(index), CommitIndex(index))
+		require.True(t, cache.IsAbsent(makeID(index), statemachine.CommitIndex(index-min(index, generationSize))))
+		cache.AddID(makeID(index), statemachine.CommitIndex(index))
 	}
 	for index := uint64(1); index <= lastIndex; index++ {
-		require.False(t, cache.isOutcomeAbsent(makeID(index), CommitIndex(index-1)))
+		require.False(t, cache.IsAbsent(makeID(index), statemachine.CommitIndex(index-1)))
 	}
 }
