@@ -87,6 +87,8 @@ type Workload struct {
 	// BookReadRate is the number of default verdict requests each second on a book of covered wallets, some of which
 	// are liquidated during the run.
 	BookReadRate float64 `json:"book_read_rate"`
+	// CertifierCount batches of the wallets' verdicts are being certified at all times.
+	CertifierCount int `json:"certifiers"`
 	// ReadRate is the number of claim, member, balance and supply reads each second.
 	ReadRate              float64 `json:"read_rate"`
 	TransferRate          float64 `json:"transfer_rate"`
@@ -217,6 +219,7 @@ func (w *Workload) Validate() error {
 		checkRange("own_filter_terms", w.OwnFilterTermCount, 3*int(math.Ceil(w.OwnFilterShare)), claim.MaxTerms),
 		checkRange("verdicts_per_claim", w.VerdictsPerClaim, 0, 100),
 		checkRange("book_read_rate", w.BookReadRate, 0, maxRate),
+		checkRange("certifiers", w.CertifierCount, 0, maxCount),
 		checkRange("read_rate", w.ReadRate, 0, maxRate),
 		checkRange("transfer_rate", w.TransferRate, 0, maxRate),
 		checkRange("invalid_refutation_rate", w.InvalidRefutationRate, 0, maxRate),
