@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -19,6 +20,8 @@ type Error struct {
 	CommitIndex uint64
 	// Stored reports that the registry stored the refusal under the request's id, so no attempt succeeds.
 	Stored bool
+	// RetryAfter is how long an overloaded server asks its client to wait before a resend, or 0.
+	RetryAfter time.Duration
 	// isDeclaredConclusive is set if the server declared a refusal conclusive that this release would not.
 	isDeclaredConclusive bool
 }
@@ -34,12 +37,13 @@ func (e *Error) Error() string { return e.Message }
 // ToProto returns the machine-readable fields of e.
 func (e *Error) ToProto() *bcrv1.ErrorDetail {
 	return &bcrv1.ErrorDetail{
-		Reason:      e.Reason,
-		Retryable:   IsRetryable(e),
-		MemberIndex: e.MemberIndex,
-		CommitIndex: e.CommitIndex,
-		Stored:      e.Stored,
-		Conclusive:  e.IsConclusive(),
+		Reason:       e.Reason,
+		Retryable:    IsRetryable(e),
+		MemberIndex:  e.MemberIndex,
+		CommitIndex:  e.CommitIndex,
+		Stored:       e.Stored,
+		Conclusive:   e.IsConclusive(),
+		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
 	}
 }
 
@@ -98,6 +102,7 @@ func FromProto(message string, detail *bcrv1.ErrorDetail) *Error {
 	}
 	decoded := &Error{
 		Reason: detail.GetReason(), Message: message, MemberIndex: detail.MemberIndex, CommitIndex: detail.GetCommitIndex(), Stored: detail.GetStored(),
+		RetryAfter: time.Duration(detail.GetRetryAfterMs()) * time.Millisecond,
 	}
 	decoded.isDeclaredConclusive = detail.GetConclusive() && !decoded.IsConclusive()
 	return decoded

@@ -17,7 +17,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
@@ -110,7 +109,7 @@ func newClient(config Config, areGateways bool) (*Client, error) {
 	}
 	replicas := &replicaSet{
 		silence:    silenceDetector{httpClient: probeClient},
-		httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}, resendSlots: semaphore.NewWeighted(maxResentClaims),
+		httpClient: httpClient, load: balancer{replicas: make([]replicaLoad, len(config.ReplicaURLs))}, claims: newClaimWindow(),
 	}
 	if !config.StartsAtFirstReplica {
 		replicas.currentIndex.Store(rand.Int64N(int64(len(config.ReplicaURLs))))

@@ -136,7 +136,7 @@ func TestClientResendsABoundedNumberOfOverloadedClaims(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		assert.EqualValues(t, claimCount+maxResentCount, attemptCount.Load())
+		assert.LessOrEqual(t, attemptCount.Load(), int64(claimCount+maxResentCount))
 		group.Wait()
 	})
 }

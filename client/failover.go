@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
@@ -30,9 +29,8 @@ const (
 	minBackoff, maxBackoff = 20 * time.Millisecond, 200 * time.Millisecond
 	// A claim backs off longer after OVERLOADED, because each refused attempt takes capacity from a replica.
 	minOverloadBackoff, maxOverloadBackoff = 80 * time.Millisecond, 640 * time.Millisecond
-	// maxResentClaims of one client are resent at a time after OVERLOADED, and the others wait in order. That bounds the
-	// refused attempts of each second, whatever the backlog.
-	maxResentClaims = 256
+	// maxRetryAfter bounds the wait that a server can ask for.
+	maxRetryAfter = 2 * time.Second
 )
 
 type attemptURLKey struct{}
@@ -48,8 +46,7 @@ type replicaSet struct {
 	currentIndex atomic.Int64
 	load         balancer
 	silence      silenceDetector
-	resendSlots  *semaphore.Weighted
-	sealedCount  atomic.Uint64
+	claims       *claimWindow
 	// multiplexers has an element for each URL, by procedure.
 	multiplexers map[string][]*multiplexer
 	// serverErrorTimes maps the index of a URL to the time.Time of its latest HTTP 5xx.
@@ -79,6 +76,7 @@ func (s *replicaSet) sendRequest(request *http.Request, bound *binding) (*http.R
 	request.URL.Scheme, request.URL.Host, request.Host = target.Scheme, target.Host, target.Host
 	request.URL.Path = strings.TrimSuffix(target.Path, "/") + request.URL.Path
 	bound.setHeaders(request.Header)
+	upload.SetAge(request)
 	if err := s.credentials.SetHeader(request.Header); err != nil {
 		return nil, err
 	}
@@ -110,22 +108,6 @@ func (s *replicaSet) sendRequest(request *http.Request, bound *binding) (*http.R
 func (s *replicaSet) isRouteWithdrawn(index int64, err error, startTime time.Time) bool {
 	errorTime, hasFailed := s.serverErrorTimes.Load(index)
 	return errors.Is(err, proxyRefusal(http.StatusNotFound)) && hasFailed && !errorTime.(time.Time).Before(startTime)
-}
-
-// acquireResendSlot returns false once ctx has ended or deadline has passed.
-func (s *replicaSet) acquireResendSlot(ctx context.Context, deadline time.Time) bool {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return s.resendSlots.Acquire(ctx, 1) == nil
-}
-
-// backOffClaim sleeps before a resend. The backoff grows only if the client sealed fewer claims meanwhile than it can resend,
-// so that newer claims do not starve this one. The caller checks ctx.
-func (s *replicaSet) backOffClaim(ctx context.Context, backoff *wait.Backoff) {
-	earlierCount := s.sealedCount.Load()
-	if backoff.Sleep(ctx) == nil && s.sealedCount.Load()-earlierCount >= maxResentClaims {
-		backoff.Reset()
-	}
 }
 
 // proxyRefusal is the HTTP status with which something other than a replica's API refused a request.
@@ -165,6 +147,9 @@ type failover struct {
 	// isAvoided reports that the replica at index has failed recently, like all that remain in this round.
 	isAvoided bool
 	backoff   wait.Backoff
+	// wasOverloaded and overloadBackoff are for a claim.
+	wasOverloaded   bool
+	overloadBackoff wait.Backoff
 }
 
 func (s *replicaSet) startFailover(ctx context.Context, balancesLoad bool) failover {
@@ -233,21 +218,44 @@ type retrier struct {
 
 func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		return r.retryCall(ctx, next, request)
+		startTime := time.Now()
+		if request.Spec().Procedure != bcrv1connect.RegistryServiceSubmitClaimProcedure {
+			return r.retryCall(ctx, next, request, startTime)
+		}
+		isSealed := false
+		hasTurn := r.replicas.claims.startClaim(ctx, startTime, startTime.Add(r.retryTimeout))
+		defer func() { r.replicas.claims.finishClaim(isSealed) }()
+		if !hasTurn {
+			return nil, apierror.New(apierror.Overloaded, "the claim was not sent, because overloaded servers have yet to take the client's earlier claims")
+		}
+		response, err := r.retryCall(upload.WithStartTime(ctx, startTime), next, request, startTime)
+		isSealed = err == nil
+		return response, err
 	}
 }
 
-func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest) (connect.AnyResponse, error) {
+// backOffClaim waits before the resend of a claim that got refusal. The caller checks ctx.
+func (r retrier) backOffClaim(ctx context.Context, target *failover, refusal *apierror.Error, startTime time.Time) {
+	deadline := startTime.Add(r.retryTimeout)
+	if !target.waitsForTimeout { // A large claim may be refused for its own link, which says nothing about the others.
+		r.replicas.claims.requeueClaim(ctx, startTime, deadline)
+	}
+	if target.wasOverloaded { // The first refusal fails over without a backoff, since another replica may be idle.
+		_ = wait.Sleep(ctx, max(target.overloadBackoff.DrawDelay(), min(refusal.RetryAfter, maxRetryAfter, time.Until(deadline))))
+	}
+	target.wasOverloaded = true
+}
+
+func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, startTime time.Time) (connect.AnyResponse, error) {
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 	// The load selects the replica of a batch, and not of each call, because every further request costs both sides.
 	procedure := request.Spec().Procedure
 	target := r.replicas.startFailoverAt(ctx, r.balancesLoad && isAlwaysMultiplexed(procedure), r.replicas.findOpenBatch(procedure))
 	target.waitsForTimeout = r.waitsForTimeout(request)
-	startTime := time.Now()
 	attemptTimeout, retryDeadline := r.attemptTimeout, startTime.Add(r.retryTimeout)
-	overloadBackoff := wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
-	mayBeApplied, wasOverloaded := false, false
+	target.overloadBackoff = wait.Backoff{Min: minOverloadBackoff, Max: maxOverloadBackoff}
+	mayBeApplied := false
 	misconfigured := map[int64]bool{} // the URLs whose latest attempt showed a misconfiguration, by index
 	for {
 		sent := r.replicas.binder.current.Load()
@@ -256,9 +264,6 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			return target.findConfirmedResponse(ctx, response, next, request, attemptTimeout), nil
 		}
 		if err == nil {
-			if isClaim {
-				r.replicas.sealedCount.Add(1)
-			}
 			return response, nil
 		}
 		mayBeApplied = mayBeApplied || (isWrite && wasSent && !isRefusal(err))
@@ -267,12 +272,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 		}
 		failure := r.replicas.binder.reviewFailure(ctx, sent, convertError(err, target.getURL().Host))
 		if isClaim && failure.Reason == apierror.Overloaded {
-			if wasOverloaded { // The first refusal fails over without a backoff, since another replica may be idle.
-				r.replicas.backOffClaim(ctx, &overloadBackoff)
-			} else if r.replicas.acquireResendSlot(ctx, retryDeadline) {
-				defer r.replicas.resendSlots.Release(1)
-			}
-			wasOverloaded = true
+			r.backOffClaim(ctx, &target, failure, startTime)
 		}
 		target.recordError(err, failure.Reason)
 		if delete(misconfigured, target.index); isMisconfiguration(err) && !r.replicas.isRouteWithdrawn(target.index, err, startTime) {

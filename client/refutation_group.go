@@ -12,7 +12,7 @@ import (
 
 // RefutationGroup lets the concurrent refutations of one refuter share their requests: GetClaim and Refute of a Client, and
 // ProveEvents with latest_only of a source from NewSources. Each call keeps its own result, timeout and retries, and waits at most
-// 4 ms for the others. The zero value is ready, and safe for concurrent use.
+// 12 ms for the others. The zero value is ready, and safe for concurrent use.
 type RefutationGroup struct {
 	size atomic.Int64
 	// proofBatchers maps each *batchingSource to a *proofBatcher.

@@ -10,11 +10,12 @@ import (
 
 func TestBusyFeedsAssignEachClaimOnTwoReplicas(t *testing.T) {
 	const voterCount, claimCount = 5, 100_000
-	for subscriberCount, expectedCount := range map[int64]int{busyFeedThreshold - 1: voterCount, busyFeedThreshold: assigningVoterCount} {
+	for sealCount, expectedCount := range map[int]int{minBusySeals - 1: voterCount, minBusySeals: assigningVoterCount} {
 		assignmentCounts, totalCount := make([]int, 2*claimCount), 0
 		for index := range voterCount {
-			feed := &sweepFeed{getVoterIndex: func() (int, int) { return index, voterCount }}
-			feed.subscriberCount.Store(subscriberCount)
+			feed := new(sweepFeed)
+			feed.assignsSequences = feed.newVoterAssignment(func() (int, int) { return index, voterCount })
+			feed.updateBusy(sealCount)
 			for first, messageSize := registry.Sequence(0), registry.Sequence(100+index); first < claimCount; first += messageSize {
 				for offset := range registry.Sequence(feed.assignClaims(first, first+messageSize)) {
 					assignmentCounts[first+messageSize-1-offset]++

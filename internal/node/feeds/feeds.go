@@ -36,7 +36,8 @@ func New(config Config) *Feeds {
 		config: config, throttle: newSealThrottle(),
 		fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true),
 	}
-	feeds.fullFeed.getVoterIndex, feeds.fullFeed.recordRefutation = config.GetVoterIndex, feeds.throttle.recordRefutation
+	feeds.fullFeed.assignsSequences = feeds.fullFeed.newVoterAssignment(config.GetVoterIndex)
+	feeds.fullFeed.recordRefutation = feeds.throttle.recordRefutation
 	return feeds
 }
 
@@ -47,6 +48,9 @@ func (f *Feeds) Run(ctx context.Context) {
 	group.Go(func() { f.seriesFeed.publishBatches(ctx) })
 	f.fullFeed.publishBatches(ctx)
 }
+
+// IsBusy reports whether the registry seals hundreds of claims a second, through any replica.
+func (f *Feeds) IsBusy() bool { return f.fullFeed.isBusy.Load() }
 
 // checkStream returns the error that ends a stream. A replica without a quorum ends its streams, so that
 // subscribers move to one that learns of new claims.

@@ -43,8 +43,8 @@ const (
 const (
 	assigningVoterCount = 2
 	sequencesPerBlock   = 4096
-	// A feed is busy from this many subscribers, and as many seals in a message.
-	busyFeedThreshold = 32
+	// A feed is busy for busyDuration after it has had minBusySeals within that time.
+	minBusySeals, busyDuration = 300, time.Second
 )
 
 // filterDefinition is a filter with its weight: about the bytes that it takes in a message and in a subscriber's table.
@@ -91,14 +91,18 @@ type sweepFeed struct {
 	state *registry.Store
 	// isSeries restricts the feed to series claims. They are few, so it neither paces its messages nor lists refutations.
 	isSeries bool
-	// getVoterIndex is Config.GetVoterIndex, or nil for a feed that assigns every claim.
-	getVoterIndex func() (index, voterCount int)
+	// assignsSequences, unless nil, reports whether this feed assigns the claims from first through last, as opposed to other feeds.
+	assignsSequences func(first, last registry.Sequence) bool
 	// recordRefutation is called for each new batch with a refutation.
 	recordRefutation func()
 	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
 	latest         atomic.Pointer[sweepBatch]
 	announcedIndex registry.CommitIndex
+	// It also owns the count of the seals since countStartTime, from which it sets isBusy.
+	recentSealCount int
+	countStartTime  time.Time
+	isBusy          atomic.Bool
 
 	// pages has recent pages of the backlog.
 	pages *cache.Cache[pageKey, *sweepBatch]
@@ -134,8 +138,7 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 		}
 		if f.unassignedSequence.CompareAndSwap(unassigned, uint64(nextSequence)) {
 			firstAssigned := max(registry.Sequence(unassigned), firstSequence)
-			isBusy := f.subscriberCount.Load() >= busyFeedThreshold && nextSequence-firstSequence >= busyFeedThreshold
-			if isBusy && !f.assignsBlockOf(firstAssigned) && !f.assignsBlockOf(nextSequence-1) {
+			if f.assignsSequences != nil && !f.assignsSequences(firstAssigned, nextSequence-1) {
 				return 0
 			}
 			return uint32(nextSequence - firstAssigned)
@@ -143,12 +146,35 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 	}
 }
 
-func (f *sweepFeed) assignsBlockOf(sequence registry.Sequence) bool {
-	if f.getVoterIndex == nil {
-		return true
+// newVoterAssignment returns assignsSequences for the feed of a replica. getVoterIndex is that of Config.
+func (f *sweepFeed) newVoterAssignment(getVoterIndex func() (index, voterCount int)) func(first, last registry.Sequence) bool {
+	return func(first, last registry.Sequence) bool {
+		if getVoterIndex == nil || !f.isBusy.Load() {
+			return true
+		}
+		index, voterCount := getVoterIndex()
+		assignsBlockOf := func(sequence registry.Sequence) bool {
+			return (int(sequence/sequencesPerBlock)+index)%voterCount < assigningVoterCount
+		}
+		return index < 0 || assignsBlockOf(first) || assignsBlockOf(last)
 	}
-	index, voterCount := f.getVoterIndex()
-	return index < 0 || (int(sequence/sequencesPerBlock)+index)%voterCount < assigningVoterCount
+}
+
+// updateBusy counts the seals of a new batch.
+func (f *sweepFeed) updateBusy(sealCount int) {
+	if f.recentSealCount += sealCount; f.recentSealCount >= minBusySeals || time.Since(f.countStartTime) >= busyDuration {
+		f.isBusy.Store(f.recentSealCount >= minBusySeals)
+		f.recentSealCount, f.countStartTime = 0, time.Now()
+	}
+}
+
+// publishBatch appends batch to the list. Only one goroutine may call it.
+func (f *sweepFeed) publishBatch(batch *sweepBatch) {
+	previous := f.latest.Load()
+	batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
+	previous.next = batch
+	f.latest.Store(batch)
+	close(previous.superseded)
 }
 
 func (f *sweepFeed) publishBatches(ctx context.Context) {
@@ -160,10 +186,8 @@ func (f *sweepFeed) publishBatches(ctx context.Context) {
 		}
 		hasChanges := batch.recordCount > 0 || batch.firstSequence != previous.nextSequence || len(batch.refutedSequences)+len(batch.storedOmissions) > 0
 		if hasChanges || time.Since(previous.publishTime) >= sweepIdleInterval {
-			batch.publishTime, batch.superseded = time.Now(), make(chan struct{})
-			previous.next = batch
-			f.latest.Store(batch)
-			close(previous.superseded)
+			f.updateBusy(batch.recordCount)
+			f.publishBatch(batch)
 		}
 		if !batch.isPartial {
 			waitForNextBatch(ctx, sweepBatchInterval, sweepIdleInterval-time.Since(f.latest.Load().publishTime), stateSuperseded)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 )
 
 var (
@@ -33,6 +34,8 @@ type exchange struct {
 	address   string
 	procedure string
 	ctx       context.Context
+	// startTime is that of the request's first attempt, according to its client.
+	startTime time.Time
 
 	memory *lease
 	// skipsSlotQueue means that the principal was within its guaranteed share of memory, or that the request has queued.
@@ -61,6 +64,7 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 		return err
 	}
 	e.principal, e.address, e.procedure = e.gate.identifyPrincipal(request), request.RemoteAddr, request.URL.Path
+	e.startTime = time.Now().Add(-upload.ParseAge(request.Header))
 	e.memory = e.class.memory.openLease(e.principal)
 	defer e.close()
 	e.skipsSlotQueue = !e.memory.exceedsShare()
@@ -216,6 +220,13 @@ func (e *exchange) readBody(ctx context.Context, body io.Reader) ([]byte, error)
 func (e *exchange) getWorkers(group workerGroup) *scheduler {
 	if e.principal.isDesignated {
 		return e.gate.reservedWorkers[group]
+	}
+	if isBusy := e.gate.config.IsBusy; group == bulkReadWorkers && isBusy != nil {
+		workerCount := e.gate.workers[bulkWorkers].capacity // It never changes.
+		if isBusy() {
+			workerCount = (workerCount + busyBulkReadDivisor - 1) / busyBulkReadDivisor
+		}
+		e.gate.workers[group].setCapacity(workerCount)
 	}
 	return e.gate.workers[group]
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"runtime"
@@ -25,7 +26,7 @@ const shedDuration = 500 * time.Millisecond
 
 // Config configures a Gate. Every field is optional.
 type Config struct {
-	// UploadMemoryBytes replaces the capacity of the class of claims.
+	// UploadMemoryBytes replaces the capacity of the class of claims, and scales its slots.
 	UploadMemoryBytes int
 	// IsDesignated reports whether an account with a credential for Audience has reserved capacity.
 	IsDesignated func(common.Address) bool
@@ -33,6 +34,8 @@ type Config struct {
 	// SeparatesHosts gives a designated account a share on each host, for an Audience that includes untrusted servers,
 	// which can replay its token.
 	SeparatesHosts bool
+	// IsBusy reports that claims need the processors, so that bulk reads get fewer. It must not block.
+	IsBusy func() bool
 	// ServesGateways enables AdmitGatewayCall.
 	ServesGateways bool
 	// CheckRequest can refuse a request before its body is read, and while it is queued. It must not block.
@@ -131,8 +134,12 @@ func (g *Gate) openClass(row *limits) *class {
 	if row.maxConcurrency > 0 {
 		opened.slots = newScheduler(row.maxConcurrency)
 	}
-	if row == claims && g.config.UploadMemoryBytes != 0 {
-		opened.memory = newResource(g.config.UploadMemoryBytes)
+	if row == claims {
+		// The slots and one host's queue fill before the memory does, which would refuse a claim whatever its age.
+		capacityBytes := cmp.Or(g.config.UploadMemoryBytes, row.capacityBytes)
+		slotCount := capacityBytes / (row.capacityBytes / row.maxConcurrency)
+		opened.memory, opened.slots = newResource(capacityBytes), newScheduler(slotCount)
+		opened.slots.maxQueueLength = max(1, slotCount/4)
 	}
 	promauto.With(g.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bcr_admitted_bytes", Help: "Memory charged to the requests in progress.", ConstLabels: prometheus.Labels{"class": row.name},

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"context"
 	"crypto/tls"
 	"testing"
 	"testing/synctest"
@@ -34,23 +33,5 @@ func TestKnownIssueHandshakeFloodDelaysWatcherOnSameHost(t *testing.T) {
 		defer startHandshakeFlood(admitHandshake)()
 		_, err := admitHandshake(&tls.ClientHelloInfo{Conn: fakeConnection{hostNumber: 2}})
 		require.Error(t, err)
-	})
-}
-
-// Expected to fail: above capacity, a claim that was refused and is resent precedes the claims that arrived after it.
-func TestKnownIssueRefusedClaimWaitsBehindNewerClaims(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		handler := NewGate(Config{UploadMemoryBytes: 4 * mib}).WrapProcedure(claimProcedure, false, waitForCancellation)
-		sealingCtx, finishSeal := context.WithCancel(t.Context())
-		isAdmitted, sealed := startRequest(handler, newRequest(sealingCtx, "host:1"))
-		require.True(t, isAdmitted)
-		require.Positive(t, countAdmitted(handler, newRequest(t.Context(), "host:1")))
-		refused := newRequest(t.Context(), "host:2")
-		require.Zero(t, countAdmitted(handler, refused))
-
-		finishSeal()
-		<-sealed
-		require.Equal(t, 1, countAdmitted(handler, newRequest(t.Context(), "host:3")), "a newer claim")
-		require.Zero(t, countAdmitted(handler, refused))
 	})
 }

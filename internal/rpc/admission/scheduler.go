@@ -2,7 +2,9 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -19,16 +21,36 @@ type scheduler struct {
 	// idleCount is at most 0 whenever a task waits. It is negative after a waiter has taken more workers than were idle.
 	idleCount int
 	waiting   fairQueue
+	// maxQueueLength, unless 0, bounds the waiters at one path. The youngest is refused.
+	maxQueueLength int
+	// parent is nil, or a scheduler of which each worker of this one needs a worker too.
+	parent *scheduler
+	// capacity is the sum of idleCount and the workers in use.
+	capacity int
 }
 
 // waiter is a queued task. scheduler.mutex guards it.
 type waiter struct {
 	// workerCount is 0 once the waiter has its workers or has left.
 	workerCount int
-	started     chan struct{}
+	// startTime orders the waiters at one path. Zero values keep their order of arrival.
+	startTime time.Time
+	// done is closed once the waiter has its workers, or a refusal.
+	done    chan struct{}
+	refusal error
 }
 
-func newScheduler(workerCount int) *scheduler { return &scheduler{idleCount: max(1, workerCount)} }
+func newScheduler(workerCount int) *scheduler {
+	return &scheduler{idleCount: max(1, workerCount), capacity: max(1, workerCount)}
+}
+
+// setCapacity changes the number of workers. Running tasks keep theirs.
+func (s *scheduler) setCapacity(workerCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idleCount, s.capacity = s.idleCount+workerCount-s.capacity, workerCount
+	s.startWaiters()
+}
 
 // runTask waits for a worker, and calls task on the caller's goroutine.
 func runTask[T any](ctx context.Context, s *scheduler, owner principal, address string, task func() (T, error)) (result T, err error) {
@@ -47,25 +69,40 @@ func (s *scheduler) acquireWorkers(ctx context.Context, owner principal, address
 
 // acquireInQueue is acquireWorkers for a waiter at path in the fairQueue. It precedes the waiters at every longer path with that prefix.
 func (s *scheduler) acquireInQueue(ctx context.Context, workerCount int, path ...string) error {
+	err := s.acquireByAge(ctx, workerCount, time.Time{}, path...)
+	if err == nil && s.parent != nil {
+		if err = s.parent.acquireInQueue(ctx, workerCount, path...); err != nil {
+			s.addOwnIdle(workerCount)
+		}
+	}
+	return err
+}
+
+// acquireByAge is acquireInQueue for a request whose first attempt was at startTime. It ignores s.parent.
+func (s *scheduler) acquireByAge(ctx context.Context, workerCount int, startTime time.Time, path ...string) error {
 	if ctx.Err() != nil {
 		return errCallerLeft
 	}
 	if s.tryAcquire(workerCount) {
 		return nil
 	}
-	queued := &waiter{workerCount: workerCount, started: make(chan struct{})}
+	queued := &waiter{workerCount: workerCount, startTime: startTime, done: make(chan struct{})}
 	s.mutex.Lock()
-	s.waiting.pushWaiter(queued, path...)
+	if queue := s.waiting.pushWaiter(queued, path...); s.maxQueueLength > 0 {
+		queue.limitLength(s.maxQueueLength)
+	}
 	s.startWaiters()
 	s.mutex.Unlock()
 	select {
-	case <-queued.started:
-		return nil
+	case <-queued.done:
+		return queued.refusal
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.idleCount += workerCount - queued.workerCount
+	if queued.refusal == nil {
+		s.idleCount += workerCount - queued.workerCount
+	}
 	queued.workerCount = 0
 	s.startWaiters()
 	return errCallerLeft
@@ -83,6 +120,13 @@ func (s *scheduler) tryAcquire(workerCount int) bool {
 
 // addIdle releases workerCount workers, or takes them without waiting if it is negative.
 func (s *scheduler) addIdle(workerCount int) {
+	if s.parent != nil {
+		s.parent.addIdle(workerCount)
+	}
+	s.addOwnIdle(workerCount)
+}
+
+func (s *scheduler) addOwnIdle(workerCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idleCount += workerCount
@@ -95,7 +139,7 @@ func (s *scheduler) startWaiters() {
 		next := s.waiting.popWaiter()
 		s.idleCount -= next.workerCount
 		next.workerCount = 0
-		close(next.started)
+		close(next.done)
 	}
 }
 
@@ -119,7 +163,7 @@ func (p pacer) waitForTokens(ctx context.Context, address, procedure string, tok
 	return p.tokens.WaitN(ctx, min(tokenCount, p.tokens.Burst()))
 }
 
-// fairQueue is a tree of queues. A node serves its own waiters first in, first out, and then its children round-robin, none
+// fairQueue is a tree of queues. A node serves its own waiters oldest first, and then its children round-robin, none
 // of which is empty.
 type fairQueue struct {
 	key        string
@@ -130,11 +174,15 @@ type fairQueue struct {
 
 func (q *fairQueue) isEmpty() bool { return len(q.waiters) == 0 && len(q.childOrder) == 0 }
 
-// pushWaiter appends queued to the node at path.
-func (q *fairQueue) pushWaiter(queued *waiter, path ...string) {
+// pushWaiter inserts queued into the node at path, and returns that node.
+func (q *fairQueue) pushWaiter(queued *waiter, path ...string) *fairQueue {
 	if len(path) == 0 {
-		q.waiters = append(q.waiters, queued)
-		return
+		index := len(q.waiters)
+		for index > 0 && q.waiters[index-1].startTime.After(queued.startTime) {
+			index--
+		}
+		q.waiters = slices.Insert(q.waiters, index, queued)
+		return q
 	}
 	child := q.children[path[0]]
 	if child == nil {
@@ -145,7 +193,19 @@ func (q *fairQueue) pushWaiter(queued *waiter, path ...string) {
 		q.children[child.key] = child
 		q.childOrder = append(q.childOrder, child)
 	}
-	child.pushWaiter(queued, path[1:]...)
+	return child.pushWaiter(queued, path[1:]...)
+}
+
+// limitLength refuses the youngest of the node's own waiters, if they have just come to exceed maxLength.
+func (q *fairQueue) limitLength(maxLength int) {
+	if len(q.waiters) > maxLength {
+		q.waiters = slices.DeleteFunc(q.waiters, func(queued *waiter) bool { return queued.workerCount == 0 })
+	}
+	if len(q.waiters) > maxLength {
+		youngest := q.waiters[maxLength]
+		youngest.refusal, q.waiters = newQueueRefusal(youngest.startTime.Sub(q.waiters[0].startTime)), q.waiters[:maxLength]
+		close(youngest.done)
+	}
 }
 
 // popWaiter removes the next waiter. The queue must not be empty.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // runQueuedTasks queues one task for each address behind a running one, in order, and returns the addresses in
@@ -121,5 +123,34 @@ func TestCanceledWaiterTakesNoWorker(t *testing.T) {
 		require.Error(t, workers.acquireWorkers(ctx, principal{}, "", 1))
 		workers.addIdle(1)
 		require.Equal(t, 1, workers.idleCount)
+	})
+}
+
+func TestBulkReadsLeaveMostWorkersToClaimsWhileTheGateIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workerCount = 8
+		var isBusy atomic.Bool
+		gate := NewGate(Config{IsBusy: isBusy.Load})
+		gate.workers[bulkWorkers].setCapacity(workerCount)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		readerCtx := newHandlerContext(ctx, gate, principal{name: "lender"})
+		getExchange(readerCtx).class = gate.openClass(findLimits(bcrv1connect.CertificateServiceCertifyBookProcedure, false))
+		var runningCount atomic.Int64
+		for range 2 * workerCount {
+			go func() {
+				for RunTask(readerCtx, func() error { runningCount.Add(1); time.Sleep(timeSlice); runningCount.Add(-1); return nil }) == nil {
+				}
+			}()
+		}
+		for _, expectedCount := range []int{workerCount, workerCount / busyBulkReadDivisor, workerCount} {
+			isBusy.Store(expectedCount < workerCount)
+			time.Sleep(2*timeSlice + time.Microsecond)
+			synctest.Wait()
+			require.EqualValues(t, expectedCount, runningCount.Load())
+			require.Equal(t, workerCount-expectedCount, gate.workers[bulkWorkers].idleCount)
+		}
+		cancel()
+		time.Sleep(timeSlice)
 	})
 }

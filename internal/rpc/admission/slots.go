@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -11,10 +12,21 @@ import (
 // absorbs a burst or a short stall. See journal/admission.md.
 const slotTimeout = 500 * time.Millisecond
 
+const minRetryAfter, maxRetryAfter = 50 * time.Millisecond, 2 * time.Second
+
 var errQueueing = apierror.New(apierror.Overloaded, "the server receives requests of this kind faster than it completes them")
 
+// newQueueRefusal refuses a request that is younger by ageDifference than the next one to start, which is about how long its turn
+// will take.
+func newQueueRefusal(ageDifference time.Duration) error {
+	refusal := *errQueueing
+	refusal.RetryAfter = min(max(ageDifference, minRetryAfter), maxRetryAfter)
+	return &refusal
+}
+
 // acquireSlots takes slotCount of the slots that bound the requests of target in progress, until the request's first output.
-// A designated account needs none, and a host within its guaranteed share of memory never waits.
+// A designated account needs none, and a host within its guaranteed share of memory never waits. The others take turns, and
+// each host's oldest request goes first, so a false age displaces no other host.
 func (e *exchange) acquireSlots(ctx context.Context, target *class, slotCount int) error {
 	if target.slots == nil || e.principal.isDesignated {
 		return nil
@@ -24,8 +36,10 @@ func (e *exchange) acquireSlots(ctx context.Context, target *class, slotCount in
 	} else if !target.slots.tryAcquire(slotCount) {
 		ctx, cancel := context.WithTimeout(ctx, slotTimeout)
 		defer cancel()
-		if target.slots.acquireWorkers(ctx, e.principal, "", slotCount) != nil {
-			return errQueueing
+		if err := target.slots.acquireByAge(ctx, slotCount, e.startTime, e.principal.name); errors.Is(err, errCallerLeft) {
+			return newQueueRefusal(0)
+		} else if err != nil {
+			return err
 		}
 	}
 	e.slots, e.slotCount = target.slots, slotCount

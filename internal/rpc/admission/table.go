@@ -57,6 +57,8 @@ const (
 	// maxConcurrentClaims carries 4,000 claims a second through a commit of 250 ms, and queues about as long on a saturated
 	// replica of 8 cores.
 	maxConcurrentClaims = 1024
+	// busyBulkReadDivisor keeps bulk reads from overloading a replica at 70% of its capacity.
+	busyBulkReadDivisor = 4
 	// queueTimeout is below the 1 s after which common clients send a body without "100 Continue".
 	queueTimeout = 750 * time.Millisecond
 )
@@ -115,7 +117,7 @@ var table = []*limits{claims, {
 	procedures: []string{api.RegistryServiceMultiplexProcedure},
 }, {
 	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
-	procedures: []string{
+	workers: bulkReadWorkers, procedures: []string{
 		api.RegistryServiceListVerdictClaimsProcedure, api.RegistryServiceGetHistoryProcedure,
 		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceStreamMembersProcedure,
 		api.RegistryServiceGetBodyProcedure,
@@ -190,6 +192,8 @@ type workerGroup int
 
 const (
 	bulkWorkers workerGroup = iota
+	// bulkReadWorkers are those of bulkWorkers that bulk reads may use: 1/busyBulkReadDivisor while Config.IsBusy, and otherwise all.
+	bulkReadWorkers
 	refutationWorkers
 	readWorkers
 	controlWorkers
@@ -204,7 +208,8 @@ const (
 
 func newWorkers() [workerGroupCount]*scheduler {
 	processorCount := runtime.GOMAXPROCS(0)
-	return [...]*scheduler{
+	workers := [...]*scheduler{
+		bulkReadWorkers:     newScheduler(processorCount - 1),
 		bulkWorkers:         newScheduler(processorCount - 1), // One processor stays free for refutations and consensus.
 		refutationWorkers:   newScheduler(processorCount / 2),
 		readWorkers:         newScheduler(processorCount),
@@ -213,4 +218,6 @@ func newWorkers() [workerGroupCount]*scheduler {
 		decodeWorkers:       newScheduler(min(processorCount/2, 2)),
 		smallMessageWorkers: newScheduler(processorCount),
 	}
+	workers[bulkReadWorkers].parent = workers[bulkWorkers]
+	return workers
 }

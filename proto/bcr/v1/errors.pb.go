@@ -195,7 +195,9 @@ type ErrorDetail struct {
 	// The refusal is stored under the request's id, so every attempt gets it.
 	Stored bool `protobuf:"varint,5,opt,name=stored,proto3" json:"stored,omitempty"`
 	// No attempt of the same request was or will be applied, including an earlier one with an unknown outcome.
-	Conclusive    bool `protobuf:"varint,6,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
+	Conclusive bool `protobuf:"varint,6,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
+	// With REASON_OVERLOADED: how long to wait before a resend to this server, or 0 if the server has no estimate.
+	RetryAfterMs  uint32 `protobuf:"varint,7,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *ErrorDetail) GetConclusive() bool {
 	return false
 }
 
+func (x *ErrorDetail) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
 // ErrorReport is what a failed command prints under --json.
 type ErrorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +338,7 @@ var File_bcr_v1_errors_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\n" +
-	"\x13bcr/v1/errors.proto\x12\x06bcr.v1\"\xe7\x01\n" +
+	"\x13bcr/v1/errors.proto\x12\x06bcr.v1\"\x8d\x02\n" +
 	"\vErrorDetail\x12&\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x0e.bcr.v1.ReasonR\x06reason\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12&\n" +
@@ -338,7 +347,8 @@ const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\x06stored\x18\x05 \x01(\bR\x06stored\x12\x1e\n" +
 	"\n" +
 	"conclusive\x18\x06 \x01(\bR\n" +
-	"conclusiveB\x0f\n" +
+	"conclusive\x12$\n" +
+	"\x0eretry_after_ms\x18\a \x01(\rR\fretryAfterMsB\x0f\n" +
 	"\r_member_index\"P\n" +
 	"\vErrorReport\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
