@@ -43,7 +43,7 @@ type Config struct {
 	// StartsAtFirstReplica starts with ReplicaURLs[0] instead and spreads nothing, for a caller that lists its nearest
 	// replica first.
 	StartsAtFirstReplica bool
-	// GatewayURLs, if any, take the claims, and every other request goes to the replicas. So do the claims while every gateway
+	// GatewayURLs, if any, take the claims and relay the sweep feed, and every other request goes to the replicas. So do these while every gateway
 	// fails, and those of a client with a Key.
 	GatewayURLs []string
 	// CACertificate is the cluster's CA in PEM form, from genesis. It may be empty.

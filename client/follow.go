@@ -51,9 +51,18 @@ func (c *Client) FollowDecisions(ctx context.Context, request *bcrv1.StreamDecis
 	})
 }
 
-// FollowSweep is FollowDecisions for the sweep feed, which has no end.
+// FollowSweep is FollowDecisions for the sweep feed, which has no end. Unless request.SeriesOnly is set, it prefers the
+// gateways of Config.GatewayURLs.
 func (c *Client) FollowSweep(ctx context.Context, request *bcrv1.StreamSweepRequest, handle func(*bcrv1.StreamSweepResponse) error) error {
 	request = proto.CloneOf(request)
+	if c.gateways != nil && !request.GetSeriesOnly() {
+		return c.followRelayedSweep(ctx, request, handle)
+	}
+	return c.followSweep(ctx, request, handle)
+}
+
+// followSweep advances request.
+func (c *Client) followSweep(ctx context.Context, request *bcrv1.StreamSweepRequest, handle func(*bcrv1.StreamSweepResponse) error) error {
 	return followStream(ctx, c, c.StreamSweep, request, sweepIdleTimeout, func(response *bcrv1.StreamSweepResponse) error {
 		request.RegistryEpoch, request.FromSequence = response.GetRegistryEpoch(), response.GetNextSequence()
 		return handle(response)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,9 @@ import (
 // gatewayProbeInterval is how often one claim tries the gateways while all of them are failing.
 const gatewayProbeInterval = time.Second
 
+// directSweepDuration is how long the sweep feed comes from the replicas after every gateway has failed.
+const directSweepDuration = time.Minute
+
 // gatewaySet is the route of claims through Config.GatewayURLs.
 type gatewaySet struct {
 	// client treats the gateways as its replicas.
@@ -26,6 +30,8 @@ type gatewaySet struct {
 	guard     *urllist.Guard
 	isFailing atomic.Bool
 	probes    *rate.Limiter
+	// sweepFailureTime is when the gateways last failed to relay the sweep feed, or nil.
+	sweepFailureTime atomic.Pointer[time.Time]
 }
 
 // gatewayCall is the context value of one claim on its way through the gateways.
@@ -94,4 +100,40 @@ func (c *Client) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 		return nil, getOutcome(apierror.From(err), reason == apierror.OutcomeUnknown)
 	}
 	return response, nil
+}
+
+var errRetryGateways = errors.New("the gateways may relay the sweep feed again")
+
+func (g *gatewaySet) hasSweepFailed() bool {
+	failureTime := g.sweepFailureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < directSweepDuration
+}
+
+// followRelayedSweep is followSweep through the gateways, or through the replicas while those fail.
+func (c *Client) followRelayedSweep(ctx context.Context, request *bcrv1.StreamSweepRequest, handle func(*bcrv1.StreamSweepResponse) error) error {
+	for gateways := c.gateways; ; {
+		if !gateways.hasSweepFailed() {
+			var handleErr error
+			err := gateways.guard.Check(ctx)
+			if err == nil {
+				err = gateways.client.followSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
+					handleErr = handle(response)
+					return handleErr
+				})
+			}
+			if handleErr != nil || ctx.Err() != nil {
+				return err
+			}
+			gateways.sweepFailureTime.Store(new(time.Now())) // If the request itself is at fault, a replica says so.
+		}
+		err := c.followSweep(ctx, request, func(response *bcrv1.StreamSweepResponse) error {
+			if err := handle(response); err != nil || gateways.hasSweepFailed() {
+				return err
+			}
+			return errRetryGateways
+		})
+		if !errors.Is(err, errRetryGateways) {
+			return err
+		}
+	}
 }

@@ -51,7 +51,7 @@ func (f *connectionFlags) bindSource(command *cobra.Command) {
 }
 
 func (f *connectionFlags) bindGateways(command *cobra.Command) {
-	command.Flags().StringSliceVar(&f.gatewayURLs, "gateway", getEnvList("BCR_GATEWAY"), "`URLs` of gateways that take the claims (BCR_GATEWAY)")
+	command.Flags().StringSliceVar(&f.gatewayURLs, "gateway", getEnvList("BCR_GATEWAY"), "`URLs` of gateways that take the claims and relay the sweep feed (BCR_GATEWAY)")
 }
 
 func getEnvList(name string) []string {

@@ -62,6 +62,7 @@ func newWatcherCommand() *cobra.Command {
 	}
 	connection.bindFlags(command)
 	connection.bindSource(command)
+	connection.bindGateways(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&payees, "payee", nil, "`address` that receives the rewards")
 	flags.StringSliceVar(&keyPaths, "key", nil, "key `file` of a designated watcher, which also receives the rewards")

@@ -5,6 +5,7 @@ import "math"
 // Weights approximate the bytes of a claim, and of a decoded filter with its terms.
 const (
 	claimWeight, filterWeight, termWeight = 512, 1024, 256
+	packedClaimWeight                     = 128
 	// With open claims of maxOpenWeight unresolved, the watcher stops reading the feed.
 	maxOpenWeight = 64 << 20
 	// From maxBackupWeight, a watcher without a key keeps only the range of the further claims that are not assigned to it.

@@ -68,7 +68,9 @@ func (t *task) includeRecord(record *claim.SweepRecord, filter *claim.Filter) {
 		t.firstSequence, t.firstCommitIndex, t.deadlineClockMs = record.Sequence, record.CommitIndex, record.DeadlineClockMs
 	}
 	t.deadlineClockMs = min(t.deadlineClockMs, record.DeadlineClockMs)
-	t.weight += claimWeight
+	if t.weight += claimWeight; t.packed != nil {
+		t.weight -= claimWeight - packedClaimWeight
+	}
 	if weighed := &t.weighedFilters[record.FilterID%uint64(len(t.weighedFilters))]; *weighed != filter {
 		*weighed, t.weight = filter, t.weight+filterWeight+termWeight*len(filter.Terms())
 	}

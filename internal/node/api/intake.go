@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/node/feeds"
 	"github.com/wuyan-lending/bcr/internal/node/sealing"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
@@ -16,7 +17,7 @@ import (
 )
 
 // errOnlyClaims is retryable, so a client that lists a gateway among its replicas moves on to one of those.
-var errOnlyClaims = apierror.New(apierror.Unavailable, "a gateway takes only SubmitClaim: send this request to a replica")
+var errOnlyClaims = apierror.New(apierror.Unavailable, "a gateway takes only SubmitClaim and StreamSweep: send this request to a replica")
 
 // SubmitClaim implements RegistryService.
 func (s *writeService) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequest) (*bcrv1.SubmitClaimResponse, error) {
@@ -35,23 +36,27 @@ func submitClaim(ctx context.Context, verifier *sealing.Verifier, request *bcrv1
 type claimService struct {
 	bcrv1connect.UnimplementedRegistryServiceHandler
 	verifier *sealing.Verifier
+	relay    *feeds.Relay
 	metrics  *metrics
 }
 
-// NewClaimHandler returns the arguments of http.ServeMux.Handle for a gateway, which takes claims and refuses every other
-// request. While checkReady fails it refuses claims too. middleware surrounds each request.
+// NewClaimHandler returns the arguments of http.ServeMux.Handle for a gateway, which takes claims, relays the sweep feed
+// and refuses every other request. While checkReady fails it refuses all. middleware surrounds each request.
 func NewClaimHandler(
-	verifier *sealing.Verifier, checkReady func() error, uploadMemoryBytes int, registerer prometheus.Registerer, middleware func(http.Handler) http.Handler,
+	verifier *sealing.Verifier, relay *feeds.Relay, checkReady func() error, uploadMemoryBytes int, registerer prometheus.Registerer,
+	middleware func(http.Handler) http.Handler,
 ) (string, http.Handler) {
-	service := claimService{verifier: verifier, metrics: newMetrics(registerer)}
+	service := claimService{verifier: verifier, relay: relay, metrics: newMetrics(registerer)}
 	gate := admission.NewGate(admission.Config{
 		UploadMemoryBytes: uploadMemoryBytes, Metrics: registerer, SplitBody: splitBody, Middleware: middleware,
 		CountRefusal: func(_, procedure string, refusal error) { service.metrics.countFailure(procedure, refusal) },
 		CheckRequest: func(request *http.Request) error {
-			if path := request.URL.Path; path != bcrv1connect.RegistryServiceSubmitClaimProcedure && path != bcrv1connect.RegistryServiceMultiplexProcedure {
+			switch request.URL.Path {
+			case bcrv1connect.RegistryServiceSubmitClaimProcedure, bcrv1connect.RegistryServiceMultiplexProcedure, bcrv1connect.RegistryServiceStreamSweepProcedure:
+				return checkReady()
+			default:
 				return errOnlyClaims
 			}
-			return checkReady()
 		},
 	})
 	return gate.WrapService(bcrv1connect.NewRegistryServiceHandler(service, httpserver.WithDefaults(service.metrics.observeUnary)))
@@ -68,4 +73,9 @@ func (c claimService) Multiplex(ctx context.Context, request *bcrv1.MultiplexReq
 		return errOnlyClaims
 	}
 	return serveCalls(ctx, request, newClaimsHandler(c.verifier), c.metrics, stream.Send)
+}
+
+// StreamSweep implements RegistryService.
+func (c claimService) StreamSweep(ctx context.Context, request *bcrv1.StreamSweepRequest, stream *connect.ServerStream[bcrv1.StreamSweepResponse]) error {
+	return c.relay.StreamSweep(ctx, request, stream.Send)
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,6 +63,8 @@ type Config struct {
 	KeeperCount int
 	// GatewayCount is the number of gateway processes.
 	GatewayCount int
+	// RelaysSweep makes the watchers without a key take the sweep feed from the gateways.
+	RelaysSweep bool
 	// Preset names the simulated chain of a new source directory.
 	Preset string
 	// SourceDirectory defaults to a subdirectory of Directory. Consecutive clusters without hosts may share one.
@@ -169,10 +172,10 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	if err := c.startWatchers(); err != nil {
+	if err := c.startGateways(ctx); err != nil {
 		return err
 	}
-	if err := c.startGateways(ctx); err != nil {
+	if err := c.startWatchers(); err != nil {
 		return err
 	}
 	return c.startKeepers(ctx)
@@ -238,7 +241,11 @@ func (c *Cluster) startWatchers() error {
 		if _, err := provision.EnsureAccountKey(keyPath); err != nil {
 			return err
 		}
-		watcher := c.newProcess(name, append(c.configureHost(number).ListArguments(provision.Watcher), c.config.WatcherArgs...))
+		args := append(c.configureHost(number).ListArguments(provision.Watcher), c.config.WatcherArgs...)
+		if c.config.RelaysSweep {
+			args = append(args, "--gateway", strings.Join(c.GatewayURLs, ","))
+		}
+		watcher := c.newProcess(name, args)
 		c.Watchers = append(c.Watchers, watcher)
 		if err := watcher.Start(); err != nil {
 			return err

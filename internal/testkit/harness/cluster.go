@@ -175,7 +175,7 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 			return err
 		}
 	}
-	clusterConfig.GatewayCount = config.GatewayCount
+	clusterConfig.GatewayCount, clusterConfig.RelaysSweep = config.GatewayCount, config.RelaysSweep
 	if err := target.injector.StartAttestors(target.sourceDirectory); err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type Workload struct {
 	KeeperCount int `json:"keepers"`
 	// GatewayCount gateways take claims. A running cluster has its own.
 	GatewayCount int `json:"gateways"`
+	// RelaysSweep makes the watchers that are not designated take the sweep feed from those gateways.
+	RelaysSweep bool `json:"relay_sweep"`
 	// RetainedClaimCount final claims of the workload's mix are in the registry before the run. Their positions and small
 	// bodies are random bytes, and large bodies are omitted.
 	RetainedClaimCount int `json:"retained_claims"`
