@@ -13,7 +13,7 @@ import (
 const (
 	minClaimWindow = 256
 	// sealsPerWindowStep seals widen the window by one claim, and a refusal narrows it by one. So that share of the attempts is refused.
-	sealsPerWindowStep = 16
+	sealsPerWindowStep = 8
 )
 
 // claimWindow bounds the claims that one client has in flight to what overloaded servers complete. It is unlimited until the first
@@ -39,6 +39,12 @@ func newClaimWindow() *claimWindow { return &claimWindow{limit: math.Inf(1)} }
 func (w *claimWindow) startClaim(ctx context.Context, startTime, deadline time.Time) (hasTurn bool) {
 	w.mutex.Lock()
 	return w.waitForTurn(ctx, startTime, deadline)
+}
+
+func (w *claimWindow) canNarrow() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return min(w.limit, float64(w.runningCount)) >= minClaimWindow+1
 }
 
 // requeueClaim narrows the window after the refusal of a running claim, and is then like startClaim.

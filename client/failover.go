@@ -234,16 +234,26 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+// waitToResend reports whether a call may make another attempt after failure.
+func (r retrier) waitToResend(ctx context.Context, target *failover, isClaim bool, failure *apierror.Error, startTime time.Time) bool {
+	if isClaim && failure.Reason == apierror.Overloaded {
+		r.backOffClaim(ctx, target, failure, startTime)
+	}
+	return ctx.Err() == nil && time.Since(startTime) <= r.retryTimeout
+}
+
 // backOffClaim waits before the resend of a claim that got refusal. The caller checks ctx.
 func (r retrier) backOffClaim(ctx context.Context, target *failover, refusal *apierror.Error, startTime time.Time) {
 	deadline := startTime.Add(r.retryTimeout)
-	if !target.waitsForTimeout { // A large claim may be refused for its own link, which says nothing about the others.
-		r.replicas.claims.requeueClaim(ctx, startTime, deadline)
-	}
-	if target.wasOverloaded { // The first refusal fails over without a backoff, since another replica may be idle.
+	// The first refusal fails over without a backoff, since another replica may be idle. A window that can narrow replaces the backoff:
+	// the claim then goes when another one ends, which has made room for it.
+	if target.wasOverloaded && (target.waitsForTimeout || !r.replicas.claims.canNarrow()) {
 		_ = wait.Sleep(ctx, max(target.overloadBackoff.DrawDelay(), min(refusal.RetryAfter, maxRetryAfter, time.Until(deadline))))
 	}
 	target.wasOverloaded = true
+	if !target.waitsForTimeout { // A large claim may be refused for its own link, which says nothing about the others.
+		r.replicas.claims.requeueClaim(ctx, startTime, deadline)
+	}
 }
 
 func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, startTime time.Time) (connect.AnyResponse, error) {
@@ -271,9 +281,6 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			attemptTimeout += attemptTimeout / 2
 		}
 		failure := r.replicas.binder.reviewFailure(ctx, sent, convertError(err, target.getURL().Host))
-		if isClaim && failure.Reason == apierror.Overloaded {
-			r.backOffClaim(ctx, &target, failure, startTime)
-		}
 		target.recordError(err, failure.Reason)
 		if delete(misconfigured, target.index); isMisconfiguration(err) && !r.replicas.isRouteWithdrawn(target.index, err, startTime) {
 			misconfigured[target.index] = true
@@ -282,7 +289,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			return nil, getOutcome(failure, mayBeApplied)
 		}
 		failure = target.limitDenialToOneReplica(request.Spec().Procedure, limitToOneURL(err, failure), mayBeApplied)
-		if !apierror.IsRetryable(failure) || !target.selectNextReplica(ctx) || time.Now().After(retryDeadline) {
+		if !apierror.IsRetryable(failure) || !target.selectNextReplica(ctx) || !r.waitToResend(ctx, &target, isClaim, failure, startTime) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
 	}
