@@ -233,7 +233,7 @@ func (e *exchange) getWorkers(group workerGroup) *scheduler {
 
 // holdWorker takes a worker for decoding or encoding, which happen inside Connect.
 func (e *exchange) holdWorker(ctx context.Context, group workerGroup) error {
-	err := e.getWorkers(group).acquireWorkers(ctx, e.principal, e.address, 1)
+	err := e.getWorkers(group).acquireWorker(ctx, e.principal, e.address)
 	if err == nil {
 		e.worker = e.getWorkers(group)
 	}

@@ -54,20 +54,20 @@ func (s *scheduler) setCapacity(workerCount int) {
 
 // runTask waits for a worker, and calls task on the caller's goroutine.
 func runTask[T any](ctx context.Context, s *scheduler, owner principal, address string, task func() (T, error)) (result T, err error) {
-	if err := s.acquireWorkers(ctx, owner, address, 1); err != nil {
+	if err := s.acquireWorker(ctx, owner, address); err != nil {
 		return result, err
 	}
 	defer s.addIdle(1)
 	return task()
 }
 
-// acquireWorkers takes workerCount workers as soon as one is idle. It returns a refusal if ctx ends first. address identifies
+// acquireWorker takes a worker as soon as one is idle. It returns a refusal if ctx ends first. address identifies
 // the connection.
-func (s *scheduler) acquireWorkers(ctx context.Context, owner principal, address string, workerCount int) error {
-	return s.acquireInQueue(ctx, workerCount, owner.name, address)
+func (s *scheduler) acquireWorker(ctx context.Context, owner principal, address string) error {
+	return s.acquireInQueue(ctx, 1, owner.name, address)
 }
 
-// acquireInQueue is acquireWorkers for a waiter at path in the fairQueue. It precedes the waiters at every longer path with that prefix.
+// acquireInQueue is acquireWorker for workerCount workers and a waiter at path in the fairQueue. It precedes the waiters at every longer path with that prefix.
 func (s *scheduler) acquireInQueue(ctx context.Context, workerCount int, path ...string) error {
 	err := s.acquireByAge(ctx, workerCount, time.Time{}, path...)
 	if err == nil && s.parent != nil {

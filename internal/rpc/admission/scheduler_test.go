@@ -119,8 +119,8 @@ func TestCanceledWaiterTakesNoWorker(t *testing.T) {
 		workers := newScheduler(1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.NoError(t, workers.acquireWorkers(ctx, principal{}, "", 1))
-		require.Error(t, workers.acquireWorkers(ctx, principal{}, "", 1))
+		require.NoError(t, workers.acquireWorker(ctx, principal{}, ""))
+		require.Error(t, workers.acquireWorker(ctx, principal{}, ""))
 		workers.addIdle(1)
 		require.Equal(t, 1, workers.idleCount)
 	})
@@ -139,7 +139,8 @@ func TestBulkReadsLeaveMostWorkersToClaimsWhileTheGateIsBusy(t *testing.T) {
 		var runningCount atomic.Int64
 		for range 2 * workerCount {
 			go func() {
-				for RunTask(readerCtx, func() error { runningCount.Add(1); time.Sleep(timeSlice); runningCount.Add(-1); return nil }) == nil {
+				for ctx.Err() == nil {
+					_ = RunTask(readerCtx, func() error { runningCount.Add(1); time.Sleep(timeSlice); runningCount.Add(-1); return nil })
 				}
 			}()
 		}
@@ -148,7 +149,10 @@ func TestBulkReadsLeaveMostWorkersToClaimsWhileTheGateIsBusy(t *testing.T) {
 			time.Sleep(2*timeSlice + time.Microsecond)
 			synctest.Wait()
 			require.EqualValues(t, expectedCount, runningCount.Load())
-			require.Equal(t, workerCount-expectedCount, gate.workers[bulkWorkers].idleCount)
+			gate.workers[bulkWorkers].mutex.Lock()
+			idleCount := gate.workers[bulkWorkers].idleCount
+			gate.workers[bulkWorkers].mutex.Unlock()
+			require.Equal(t, workerCount-expectedCount, idleCount)
 		}
 		cancel()
 		time.Sleep(timeSlice)
