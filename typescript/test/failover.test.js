@@ -129,7 +129,7 @@ for (const [name, answerProbe, expectedCount] of [
       attemptCount++;
       return withholdResponse(request);
     };
-    const source = createSource(sevenUrls, { fetch, attemptTimeoutMs: 4000, retryTimeoutMs: 1000 });
+    const source = createSource(sevenUrls, { fetch: answerUrlChecks(fetch), attemptTimeoutMs: 4000, retryTimeoutMs: 1000 });
     await assert.rejects(source.prepareClaim({}), { reason: Reason.UNAVAILABLE });
     assert.equal(attemptCount, expectedCount);
   });
