@@ -26,12 +26,12 @@ import (
 // The TypeScript and Solidity verifiers are tested with the same file.
 const vectorsPath = "testdata/vectors.json"
 
-var shouldUpdate = flag.Bool("update", false, "rewrite "+vectorsPath)
+var shouldUpdate = flag.Bool("update", false, "rewrite the vector files")
 
 var errorsByName = map[string]error{
 	"": nil, "WrongRegistry": ErrRegistry, "OldEpoch": ErrEpoch, "WrongPolicy": ErrPolicy, "UntrustedSignerSet": ErrSignerSet,
 	"InvalidSignatures": ErrSignatures, "WrongWallet": ErrWallet, "InvalidProof": ErrProof, "NotClean": ErrNotClean, "Expired": ErrExpired,
-	"FromFuture": ErrFromFuture,
+	"FromFuture": ErrFromFuture, "WrongChains": ErrChains,
 }
 
 type vector struct {
@@ -236,22 +236,40 @@ func encodeMessage(t *testing.T, message proto.Message) json.RawMessage {
 }
 
 func TestVectorFileIsCurrent(t *testing.T) {
-	var generated []byte
+	var vectors []any
 	for _, testCase := range vectorCases {
 		b := newVectorBuilder(t)
 		testCase.edit(b)
 		b.required.SignerSet = encodeMessage(t, b.trusted.ToProto())
-		line, err := json.Marshal(vector{testCase.name, testCase.errorName, b.required, encodeMessage(t, b.ToProto())})
+		vectors = append(vectors, vector{testCase.name, testCase.errorName, b.required, encodeMessage(t, b.ToProto())})
+	}
+	requireVectorFile(t, vectorsPath, vectors)
+}
+
+func requireVectorFile(t *testing.T, path string, vectors []any) {
+	var generated []byte
+	for _, vector := range vectors {
+		line, err := json.Marshal(vector)
 		require.NoError(t, err)
 		generated = append(append(generated, ",\n"...), line...)
 	}
 	expected := "[" + string(generated[1:]) + "\n]\n"
 	if *shouldUpdate {
-		require.NoError(t, os.WriteFile(vectorsPath, []byte(expected), 0o644))
+		require.NoError(t, os.WriteFile(path, []byte(expected), 0o644))
 	}
-	stored, err := os.ReadFile(vectorsPath)
+	stored, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, expected, string(stored))
+}
+
+func (r vectorRequirements) toRequirements(t *testing.T) Requirements {
+	trusted := new(bcrv1.SignerSet)
+	require.NoError(t, protojson.Unmarshal(r.SignerSet, trusted))
+	return Requirements{
+		RegistryID: r.RegistryID, ChainID: r.ChainID, PolicyHash: r.PolicyHash, SignerSet: parseSignerSet(new(hexfield.FieldParser), trusted),
+		MinRegistryEpoch: r.MinRegistryEpoch, MinAttestorEpoch: r.MinAttestorEpoch,
+		MaxAge: time.Duration(r.MaxAgeSeconds) * time.Second, Now: time.Unix(r.NowTimestamp, 0),
+	}
 }
 
 func TestVerifyMatchesVectors(t *testing.T) {
@@ -261,17 +279,11 @@ func TestVerifyMatchesVectors(t *testing.T) {
 	require.NoError(t, json.Unmarshal(stored, &vectors))
 	for _, vector := range vectors {
 		t.Run(vector.Name, func(t *testing.T) {
-			message, trusted, required := new(bcrv1.Certificate), new(bcrv1.SignerSet), vector.Requirements
+			message := new(bcrv1.Certificate)
 			require.NoError(t, protojson.Unmarshal(vector.Certificate, message))
-			require.NoError(t, protojson.Unmarshal(required.SignerSet, trusted))
 			parsed, err := FromProto(message)
 			require.NoError(t, err)
-			require.ErrorIs(t, parsed.Verify(Requirements{
-				RegistryID: required.RegistryID, ChainID: required.ChainID, PolicyHash: required.PolicyHash,
-				SignerSet:        parseSignerSet(new(hexfield.FieldParser), trusted),
-				MinRegistryEpoch: required.MinRegistryEpoch, MinAttestorEpoch: required.MinAttestorEpoch,
-				MaxAge: time.Duration(required.MaxAgeSeconds) * time.Second, Now: time.Unix(required.NowTimestamp, 0),
-			}, required.Wallet), errorsByName[vector.Error])
+			require.ErrorIs(t, parsed.Verify(vector.Requirements.toRequirements(t), vector.Requirements.Wallet), errorsByName[vector.Error])
 		})
 	}
 }
