@@ -89,11 +89,12 @@ func (c Catalog) GetBuiltin(reference string) (Policy, error) {
 	case !hasDate:
 		return selectVersion(versions, c.Date), nil
 	}
+	// Chains gain terms in different releases, so one reference for several chains needs a date that not all of them have.
+	if date >= versions[0].Date && slices.ContainsFunc(ListReleases(), func(release Release) bool { return release.Date == date }) {
+		return selectVersion(versions, date), nil
+	}
 	var choices []string
 	for i := range versions {
-		if versions[i].Date == date {
-			return versions[i], nil
-		}
 		choices = append(choices, versions[i].Version)
 	}
 	return Policy{}, apierror.New(apierror.InvalidArgument,

@@ -87,7 +87,7 @@ func (c Catalog) Parse(content []byte) (Policy, error) {
 		return Policy{}, err
 	}
 	if chains := removeKey(root, "chains"); chains != nil {
-		return Policy{}, fmt.Errorf("line %d: %w", chains.Line, errPinsChains)
+		return Policy{}, fmt.Errorf("line %d: %w", chains.Line, ErrPinsChains)
 	}
 	return c.decodePolicy(root)
 }

@@ -140,10 +140,21 @@ func (r *Requirements) resolveFile(registryID common.Hash, catalog Catalog) (Pol
 	return resolved.withDefaultName(r.nameOrPath), err
 }
 
+// LoadForRegistry is LoadForSource for the registry with registryID, in hex. Of a file with several chains it returns that registry's
+// entry, so use it for claims and series, and never for a lender's verdict.
+func (c Catalog) LoadForRegistry(nameOrPath, registryID string) (Policy, error) {
+	required, err := LoadRequirements(nameOrPath)
+	if err != nil {
+		return Policy{}, err
+	}
+	return required.Resolve(common.HexToHash(registryID), c)
+}
+
 // IsBuiltin reports whether r is a built-in policy, and returns its NAME or NAME@DATE.
 func (r *Requirements) IsBuiltin() (reference string, isBuiltin bool) {
 	return r.nameOrPath, r.root == nil
 }
 
-// errPinsChains keeps a program for one registry from giving one chain's verdict as that of a file that requires several.
-var errPinsChains = errors.New("the file has the key chains, but this use takes the policy of one chain")
+// ErrPinsChains is the error of Load and Parse for a file with the key chains, so that no program gives one chain's verdict as that
+// of several. Use LoadRequirements.
+var ErrPinsChains = errors.New("the file has the key chains, but this use takes the policy of one chain")

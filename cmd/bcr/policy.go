@@ -55,7 +55,7 @@ func newPolicyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			loaded, err := catalog.Load(args[0])
+			loaded, err := flags.loadPinnedPolicy(args[0], catalog, catalog.Load)
 			if err != nil {
 				return err
 			}
@@ -66,7 +66,7 @@ func newPolicyCommand() *cobra.Command {
 		flags.bindFlags(offline)
 		offline.Flags().Uint64Var((*uint64)(&flags.chain), "chain-id", 0, "`id` of the chain whose built-in policies to use (default: the registry's, or else 1)")
 	}
-	command.AddCommand(list, show, newPolicyCheckCommand(), newPolicyUpgradeCommand())
+	command.AddCommand(list, show, newPolicyCheckCommand(), newPolicyUpgradeCommand(), newPolicyPinCommand(), newPolicyRequirementsCommand())
 	return command
 }
 
@@ -149,7 +149,8 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, args []string) er
 		return err
 	}
 	identity, _, identityErr := ledger.SourceFromProto(state.GetSource())
-	loaded, policyErr := policy.Catalog{Chain: policy.Chain(identity.ChainID)}.LoadForSource(args[0])
+	catalog := policy.Catalog{Chain: policy.Chain(identity.ChainID)}
+	loaded, policyErr := f.loadPinnedPolicy(args[0], catalog, catalog.LoadForSource)
 	if err := cmp.Or(identityErr, policyErr); err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func newAddSeriesCommand(flags *clusterFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			loaded, policyErr := policy.GetRegistryCatalog(state).LoadForSource(policyName)
+			loaded, policyErr := policy.GetRegistryCatalog(state).LoadForRegistry(policyName, state.GetRegistryId())
 			limits, limitsErr := claim.LimitsFromProto(state.GetLimits())
 			listed, listErr := registry.ListSeries(command.Context(), &bcrv1.ListSeriesRequest{})
 			active, _, parseErr := successor.ParseDefinitions(listed)

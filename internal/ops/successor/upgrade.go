@@ -74,8 +74,8 @@ func PlanUpgrade(ctx context.Context, registry *client.Client, request UpgradeRe
 
 func (p upgradePlanner) planBuiltinUpgrade(ctx context.Context, catalog policy.Catalog) (Upgrade, error) {
 	reference := cmp.Or(p.Reference, p.ComparedPolicy)
-	current, currentErr := catalog.LoadForSource(reference)
-	next, nextErr := policy.Catalog{Chain: catalog.Chain}.LoadForSource(reference)
+	current, currentErr := catalog.LoadForRegistry(reference, p.state.GetRegistryId())
+	next, nextErr := policy.Catalog{Chain: catalog.Chain}.LoadForRegistry(reference, p.state.GetRegistryId())
 	series, planErr := p.active.PlanUpgrade(catalog)
 	changes, source := ListChanges(catalog), ledger.Source{ChainID: uint64(catalog.Chain), FirstHeight: p.state.GetSource().GetFirstHeight()}
 	if err := cmp.Or(currentErr, nextErr, planErr, CheckSourceHistory(changes, source, p.FirstHeight)); err != nil {
@@ -85,7 +85,7 @@ func (p upgradePlanner) planBuiltinUpgrade(ctx context.Context, catalog policy.C
 }
 
 func (p upgradePlanner) planFileUpgrade(ctx context.Context, catalog policy.Catalog) (Upgrade, error) {
-	next, err := catalog.LoadForSource(p.Reference)
+	next, err := catalog.LoadForRegistry(p.Reference, p.state.GetRegistryId())
 	if err != nil {
 		return Upgrade{}, err
 	}
