@@ -93,16 +93,19 @@ func (b *CombinedCertifier) ListBatchSizes() []int { return b.parts[0].ListBatch
 
 // CertifyBatch returns the verdicts on wallets, which are the batch at batchIndex.
 func (b *CombinedCertifier) CertifyBatch(ctx context.Context, batchIndex int, wallets []string) ([]*bcrv1.CombinedVerdict, error) {
-	verdicts, results, err := b.combined.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+	results, err := b.combined.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
 		response, err := b.parts[chainIndex].CertifyBatch(ctx, batchIndex, &bcrv1.CertifyBookRequest{Wallets: wallets, Policy: lenderPolicy})
 		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: response.GetVerdicts()}, err
 	}, 0)
+	if err != nil {
+		return nil, err
+	}
 	for i := range results {
 		if results[i].failure != nil {
 			b.failure.CompareAndSwap(nil, new(fmt.Errorf("%w: %s", ErrPartUnavailable, b.combined.readers[i].describeFailure(results[i].failure))))
 		}
 	}
-	return verdicts, err
+	return b.combined.combineResults(wallets, results), nil
 }
 
 // MergeBatches returns the certificate of the whole book, and each part's verdicts in the order of the leaves. It fails with

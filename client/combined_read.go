@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/encoding/verdictrank"
 	"github.com/wuyan-lending/bcr/policy"
@@ -48,27 +49,64 @@ func (c *Combined) GetVerdict(ctx context.Context, wallet string) (*bcrv1.Combin
 
 // GetVerdicts is GetVerdict for each of up to 10,000 wallets. It fails with LimitExceeded if a chain's response would be too large.
 func (c *Combined) GetVerdicts(ctx context.Context, wallets []string) ([]*bcrv1.CombinedVerdict, error) {
-	verdicts, _, err := c.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+	results, err := c.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
 		response, err := c.readers[chainIndex].connection.client.BatchGetVerdicts(ctx, &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: lenderPolicy})
 		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: response.GetVerdicts()}, err
 	}, 0)
-	return verdicts, err
+	if err != nil {
+		return nil, err
+	}
+	return c.combineResults(wallets, results), nil
 }
 
-func (c *Combined) readWallet(ctx context.Context, wallet string, read readPartFunc) (*bcrv1.CombinedVerdict, []partResult, error) {
-	verdicts, results, err := c.readParts(ctx, []string{wallet}, read, c.partTimeout)
+// GetOutlines is GetVerdicts without any wallet, coverage and final height. It returns the distinct results, and for each of wallets
+// the index of its own. Most wallets of a book share one, so a further chain adds almost no work for the caller.
+func (c *Combined) GetOutlines(ctx context.Context, wallets []string) (outlines []*bcrv1.CombinedVerdict, indexes []uint32, _ error) {
+	results, err := c.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+		request := &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: lenderPolicy, Outline: true}
+		response, err := c.readers[chainIndex].connection.client.BatchGetVerdicts(ctx, request)
+		part := partResponse{commitIndex: response.GetCommitIndex(), verdicts: make([]*bcrv1.Verdict, len(response.GetOutlineIndexes()))}
+		for i := 0; err == nil && i < len(part.verdicts); i++ {
+			part.verdicts[i] = response.GetOutlines()[response.GetOutlineIndexes()[i]]
+		}
+		return part, err
+	}, 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	return verdicts[0], results, nil
+	indexes, indexesByParts := make([]uint32, len(wallets)), map[[genesis.MaxChainCount]*bcrv1.Verdict]uint32{}
+	for walletIndex := range wallets {
+		var key [genesis.MaxChainCount]*bcrv1.Verdict
+		for chainIndex := range results {
+			key[chainIndex] = results[chainIndex].getVerdict(walletIndex)
+		}
+		index, isKnown := indexesByParts[key]
+		if !isKnown {
+			index, outlines = uint32(len(outlines)), append(outlines, c.combineWallet("", walletIndex, results))
+			indexesByParts[key] = index
+		}
+		indexes[walletIndex] = index
+	}
+	return outlines, indexes, nil
+}
+
+func (c *Combined) readWallet(ctx context.Context, wallet string, read readPartFunc) (*bcrv1.CombinedVerdict, []partResult, error) {
+	results, err := c.readParts(ctx, []string{wallet}, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+		response, err := read(ctx, chainIndex, lenderPolicy)
+		return response, cmp.Or(err, checkVerdictBatch([]string{wallet}, response.verdicts)) // The client does that only for a batch.
+	}, c.partTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.combineResults([]string{wallet}, results)[0], results, nil
 }
 
 // readParts reads all chains concurrently, and then again each whose response has become older than its max_lag meanwhile.
 // timeout, unless 0, bounds each read.
-func (c *Combined) readParts(ctx context.Context, wallets []string, read readPartFunc, timeout time.Duration) ([]*bcrv1.CombinedVerdict, []partResult, error) {
+func (c *Combined) readParts(ctx context.Context, wallets []string, read readPartFunc, timeout time.Duration) ([]partResult, error) {
 	for _, wallet := range wallets {
 		if _, err := hexfield.ParseAddress("wallet", wallet); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	results, indexes := make([]partResult, len(c.readers)), make([]int, len(c.readers))
@@ -78,22 +116,22 @@ func (c *Combined) readParts(ctx context.Context, wallets []string, read readPar
 	for round := 0; round < maxReadRounds && len(indexes) > 0; round++ {
 		var reads sync.WaitGroup
 		for _, index := range indexes {
-			reads.Go(func() { c.readPart(ctx, index, wallets, read, timeout, &results[index]) })
+			reads.Go(func() { c.readPart(ctx, index, read, timeout, &results[index]) })
 		}
 		reads.Wait()
 		if err := cmp.Or(ctx.Err(), c.findRefusal(results, len(wallets))); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		indexes = listExpiredParts(results)
 	}
 	for _, index := range indexes {
 		results[index].failure = fmt.Errorf("each of its %d responses became older than max_lag while the other chains were read", maxReadRounds)
 	}
-	return c.combineResults(wallets, results), results, nil
+	return results, nil
 }
 
 // readPart updates result. After a failure, result keeps its earlier response.
-func (c *Combined) readPart(ctx context.Context, chainIndex int, wallets []string, read readPartFunc, timeout time.Duration, result *partResult) {
+func (c *Combined) readPart(ctx context.Context, chainIndex int, read readPartFunc, timeout time.Duration, result *partResult) {
 	reader, readCtx := c.readers[chainIndex], ctx
 	if timeout > 0 {
 		var cancel context.CancelFunc
@@ -111,7 +149,7 @@ func (c *Combined) readPart(ctx context.Context, chainIndex int, wallets []strin
 		response, err = read(readCtx, chainIndex, lenderPolicy)
 	}
 	if err == nil {
-		err = reader.checkVerdicts(wallets, response.verdicts)
+		err = reader.checkChainID(response.verdicts)
 	}
 	if result.failure = err; err == nil {
 		result.partResponse = response
@@ -123,11 +161,8 @@ func (c *Combined) readPart(ctx context.Context, chainIndex int, wallets []strin
 	}
 }
 
-// checkVerdicts does not rely on the header that names the registry, which a proxy can drop.
-func (r *chainReader) checkVerdicts(wallets []string, verdicts []*bcrv1.Verdict) error {
-	if err := checkVerdictBatch(wallets, verdicts); err != nil {
-		return err
-	}
+// checkChainID does not rely on the header that names the registry, which a proxy can drop.
+func (r *chainReader) checkChainID(verdicts []*bcrv1.Verdict) error {
 	for _, verdict := range verdicts {
 		if verdict.GetChainId() != r.getChainID() {
 			return apierror.New(apierror.WrongRegistry, "its verdict is about chain %d, expected %d", verdict.GetChainId(), r.getChainID())
@@ -176,36 +211,37 @@ func (c *Combined) findRefusal(results []partResult, walletCount int) error {
 	return nil
 }
 
-func (c *Combined) combineResults(wallets []string, results []partResult) []*bcrv1.CombinedVerdict {
-	chainCount := len(c.readers)
-	parts, pointers := make([]bcrv1.VerdictPart, len(wallets)*chainCount), make([]*bcrv1.VerdictPart, len(wallets)*chainCount)
-	for chainIndex, reader := range c.readers {
-		result := &results[chainIndex]
-		remedy := reader.describeFailure(result.failure)
-		for walletIndex, wallet := range wallets {
-			part := &parts[walletIndex*chainCount+chainIndex]
-			pointers[walletIndex*chainCount+chainIndex], part.Chain, part.RegistryId = part, reader.name, reader.registryIDText
-			if result.failure == nil || result.verdicts != nil && isEventFound(result.verdicts[walletIndex]) {
-				part.CommitIndex, part.Verdict = result.commitIndex, result.verdicts[walletIndex]
-				continue
-			}
-			part.Verdict = &bcrv1.Verdict{
-				Wallet: strings.ToLower(wallet), ChainId: reader.getChainID(), Remedy: remedy,
-				Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_CHAIN_UNAVAILABLE,
-			}
-		}
+// getVerdict returns nil for a part that is CHAIN_UNAVAILABLE.
+func (r *partResult) getVerdict(walletIndex int) *bcrv1.Verdict {
+	if r.failure == nil || r.verdicts != nil && isEventFound(r.verdicts[walletIndex]) {
+		return r.verdicts[walletIndex]
 	}
+	return nil
+}
+
+func (c *Combined) combineResults(wallets []string, results []partResult) []*bcrv1.CombinedVerdict {
 	verdicts := make([]*bcrv1.CombinedVerdict, len(wallets))
 	for i, wallet := range wallets {
-		verdicts[i] = verdictrank.CombineParts(strings.ToLower(wallet), slices.Clip(pointers[i*chainCount:][:chainCount]))
+		verdicts[i] = c.combineWallet(strings.ToLower(wallet), i, results)
 	}
 	return verdicts
 }
 
-// describeFailure returns the remedy of a CHAIN_UNAVAILABLE part, or "" for nil.
-func (r *chainReader) describeFailure(failure error) string {
-	if failure == nil {
-		return ""
+func (c *Combined) combineWallet(wallet string, walletIndex int, results []partResult) *bcrv1.CombinedVerdict {
+	parts := make([]*bcrv1.VerdictPart, len(results))
+	for i, reader := range c.readers {
+		parts[i] = &bcrv1.VerdictPart{Chain: reader.name, RegistryId: reader.registryIDText, CommitIndex: results[i].commitIndex, Verdict: results[i].getVerdict(walletIndex)}
+		if parts[i].GetVerdict() == nil {
+			parts[i].CommitIndex, parts[i].Verdict = 0, &bcrv1.Verdict{
+				Wallet: wallet, ChainId: reader.getChainID(), Remedy: reader.describeFailure(results[i].failure),
+				Kind: bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, Reason: bcrv1.VerdictReason_VERDICT_REASON_CHAIN_UNAVAILABLE,
+			}
+		}
 	}
+	return verdictrank.CombineParts(wallet, parts)
+}
+
+// describeFailure returns the remedy of a CHAIN_UNAVAILABLE part.
+func (r *chainReader) describeFailure(failure error) string {
 	return fmt.Sprintf("the registry of the chain %s gave no verdict: %.400v", r.name, failure)
 }

@@ -30,7 +30,11 @@ func checkResponse(request, response any) error {
 	}
 	switch message := response.(type) {
 	case *bcrv1.BatchGetVerdictsResponse:
-		return checkVerdictBatch(request.(*bcrv1.BatchGetVerdictsRequest).GetWallets(), message.GetVerdicts())
+		batch := request.(*bcrv1.BatchGetVerdictsRequest)
+		if batch.GetOutline() {
+			return checkOutlines(len(batch.GetWallets()), message)
+		}
+		return checkVerdictBatch(batch.GetWallets(), message.GetVerdicts())
 	case *bcrv1.CertifyBookResponse:
 		return checkVerdictBatch(request.(*bcrv1.CertifyBookRequest).GetWallets(), message.GetVerdicts())
 	case *bcrv1.GetBlockTimesResponse:
@@ -73,6 +77,15 @@ func checkVerdictBatch(wallets []string, verdicts []*bcrv1.Verdict) error {
 		}
 	}
 	return nil
+}
+
+func checkOutlines(walletCount int, response *bcrv1.BatchGetVerdictsResponse) error {
+	for _, index := range response.GetOutlineIndexes() {
+		if int(index) >= len(response.GetOutlines()) {
+			return fmt.Errorf("the response has the outline index %d, but %d outlines", index, len(response.GetOutlines()))
+		}
+	}
+	return checkBatchSize("outline_indexes", len(response.GetOutlineIndexes()), walletCount)
 }
 
 func checkBatchSize(field string, count, expectedCount int) error {

@@ -2,6 +2,7 @@ package book
 
 import (
 	"context"
+	"encoding/json"
 	"strconv"
 	"strings"
 
@@ -23,36 +24,74 @@ type partResult struct {
 	verdictFields
 }
 
+// encodedParts is the parts of a combined verdict in one Format. The rows of wallets with the same parts share it.
+type encodedParts struct {
+	// Either cells or jsonArray is set.
+	cells     []string
+	jsonArray []byte
+	// unclaimedChains has the names of the parts that are HISTORY_UNCLAIMED.
+	unclaimedChains []string
+}
+
 func (u Underwriter) fetchCombinedResults(ctx context.Context, batchIndex int, wallets []string) ([]result, error) {
-	var verdicts []*bcrv1.CombinedVerdict
-	var err error
 	if u.CombinedCertifier != nil {
-		verdicts, err = u.CombinedCertifier.CertifyBatch(ctx, batchIndex, wallets)
-	} else {
-		verdicts, err = u.Combined.GetVerdicts(ctx, wallets)
+		verdicts, err := u.CombinedCertifier.CertifyBatch(ctx, batchIndex, wallets)
+		return u.newCombinedResults(verdicts), err
 	}
-	results := make([]result, len(verdicts))
-	for i, verdict := range verdicts {
-		row := &results[i]
-		row.Wallet, row.kind, row.parts = verdict.GetWallet(), verdict.GetKind(), verdict.GetParts()
-		row.Verdict, row.Chain, row.Reason = formatKind(row.kind), verdict.GetChain(), display.FormatVerdictReason(verdict.GetReason())
-		row.setSweptTimestamp(verdict.GetSweptTimestamp())
-		for _, part := range row.parts {
-			if part.GetChain() == row.Chain {
-				row.Detail = formatDetail(part.GetVerdict())
-			}
-		}
+	outlines, indexes, err := u.Combined.GetOutlines(ctx, wallets)
+	distinct, results := u.newCombinedResults(outlines), make([]result, len(indexes))
+	for i, index := range indexes {
+		results[i] = distinct[index]
+		results[i].Wallet = wallets[i]
 	}
 	return results, err
 }
 
-func listPartResults(parts []*bcrv1.VerdictPart) (results []partResult) {
-	for _, part := range parts {
-		fields := newResult(part.GetCommitIndex(), part.GetVerdict()).verdictFields
-		fields.Chain = part.GetChain()
-		results = append(results, partResult{part.GetRegistryId(), fields})
+func (f Format) newCombinedResults(verdicts []*bcrv1.CombinedVerdict) []result {
+	results := make([]result, len(verdicts))
+	for i, verdict := range verdicts {
+		row := &results[i]
+		row.Wallet, row.kind, row.parts = verdict.GetWallet(), verdict.GetKind(), f.encodeParts(verdict.GetParts())
+		row.Verdict, row.Chain, row.Reason = formatKind(row.kind), verdict.GetChain(), display.FormatVerdictReason(verdict.GetReason())
+		row.setSweptTimestamp(verdict.GetSweptTimestamp())
+		for _, part := range verdict.GetParts() {
+			if part.GetChain() == row.Chain {
+				row.Detail = formatDetail(part.GetVerdict())
+			}
+			if row.kind != bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND && part.GetVerdict().GetReason() == bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED {
+				row.parts.unclaimedChains = append(row.parts.unclaimedChains, part.GetChain())
+			}
+		}
 	}
 	return results
+}
+
+func (f Format) encodeParts(parts []*bcrv1.VerdictPart) *encodedParts {
+	encoded := new(encodedParts)
+	switch {
+	case f.JSONLines:
+		results := make([]partResult, len(parts))
+		for i, part := range parts {
+			verdict := part.GetVerdict()
+			results[i] = partResult{part.GetRegistryId(), verdictFields{
+				Verdict: formatKind(verdict.GetKind()), Chain: part.GetChain(), CommitIndex: strconv.FormatUint(part.GetCommitIndex(), 10),
+				Detail: formatDetail(verdict), Reason: display.FormatVerdictReason(verdict.GetReason()),
+				SweptHeight: display.FormatOptionalHeight(verdict.SweptHeight), PolicyVersion: verdict.GetPolicyVersion(),
+			}}
+			results[i].setSweptTimestamp(verdict.GetSweptTimestamp())
+		}
+		encoded.jsonArray, _ = json.Marshal(results) // It has only strings.
+	case f.isChangeLog:
+		encoded.cells = []string{formatParts(parts)}
+	default:
+		encoded.cells = make([]string, 0, len(parts)*len(partHeader))
+		for _, part := range parts {
+			verdict := part.GetVerdict()
+			encoded.cells = append(encoded.cells, formatKind(verdict.GetKind()), display.FormatVerdictReason(verdict.GetReason()),
+				display.FormatOptionalHeight(verdict.SweptHeight), strconv.FormatUint(part.GetCommitIndex(), 10))
+		}
+	}
+	return encoded
 }
 
 func (f Format) listPartColumns() (names []string) {
@@ -64,16 +103,12 @@ func (f Format) listPartColumns() (names []string) {
 	return names
 }
 
-func (f Format) appendPartCells(record []string, parts []*bcrv1.VerdictPart) []string {
-	if len(parts) == 0 {
-		return append(record, make([]string, len(f.Chains)*len(partHeader))...)
+// appendPartCells appends cellCount empty cells for a row without parts.
+func appendPartCells(record []string, parts *encodedParts, cellCount int) []string {
+	if parts == nil {
+		return append(record, make([]string, cellCount)...)
 	}
-	for _, part := range parts {
-		verdict := part.GetVerdict()
-		record = append(record, formatKind(verdict.GetKind()), display.FormatVerdictReason(verdict.GetReason()),
-			display.FormatOptionalHeight(verdict.SweptHeight), strconv.FormatUint(part.GetCommitIndex(), 10))
-	}
-	return record
+	return append(record, parts.cells...)
 }
 
 // formatParts returns a cell such as "ethereum:CLEAN:81 base:UNKNOWN:0", with each part's commit index.
@@ -89,9 +124,12 @@ func formatParts(parts []*bcrv1.VerdictPart) string {
 func (f Format) newChangeResult(commitIndex uint64, change *bcrv1.VerdictChange) result {
 	row := newResult(commitIndex, &bcrv1.Verdict{Kind: change.GetKind(), Reason: change.GetReason(), Event: change.GetEvent()})
 	if f.Chains != nil {
-		row.Chain, row.parts, row.CommitIndex = change.GetChain(), change.GetParts(), ""
+		row.Chain, row.CommitIndex = change.GetChain(), ""
 	}
-	for _, part := range row.parts {
+	if len(change.GetParts()) > 0 {
+		row.parts = f.encodeParts(change.GetParts())
+	}
+	for _, part := range change.GetParts() {
 		if part.GetChain() == row.Chain {
 			row.CommitIndex = strconv.FormatUint(part.GetCommitIndex(), 10)
 		}

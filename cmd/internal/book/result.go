@@ -1,6 +1,7 @@
 package book
 
 import (
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"io"
@@ -44,13 +45,13 @@ type result struct {
 	Time string `json:"time,omitempty"`
 	Line int    `json:"line"`
 	verdictFields
-	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it and Parts.
+	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it.
 	Input map[string]string `json:"input,omitempty"`
-	Parts []partResult      `json:"parts,omitempty"`
 
 	kind      bcrv1.VerdictKind
 	keptCells []string
-	parts     []*bcrv1.VerdictPart
+	// parts is nil unless the row has a combined verdict.
+	parts *encodedParts
 }
 
 // verdictFields is what a row and a part of it have in common.
@@ -158,15 +159,25 @@ func (f Format) encodeResults(output io.Writer, results iter.Seq[result], needsH
 }
 
 func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) error {
-	encoder, input := json.NewEncoder(output), make(map[string]string)
+	var line bytes.Buffer
+	encoder, input := json.NewEncoder(&line), make(map[string]string)
 	var row result
 	for row = range results {
-		row.Input, row.Parts = input, listPartResults(row.parts)
+		row.Input = input
 		clear(input)
 		for column, cell := range row.keptCells {
 			input[f.KeptColumns[column]] = cell
 		}
 		if err := encoder.Encode(&row); err != nil {
+			return err
+		}
+		if row.parts != nil { // The encoder would validate a json.RawMessage again for each row.
+			line.Truncate(line.Len() - len("}\n"))
+			line.WriteString(`,"parts":`)
+			line.Write(row.parts.jsonArray)
+			line.WriteString("}\n")
+		}
+		if _, err := line.WriteTo(output); err != nil {
 			return err
 		}
 	}
@@ -194,11 +205,11 @@ func (f Format) appendCells(record []string, row *result) []string {
 	}
 	switch {
 	case f.isChangeLog && f.Chains != nil:
-		return append(record, row.Chain, formatParts(row.parts))
+		return appendPartCells(append(record, row.Chain), row.parts, 1)
 	case f.isChangeLog:
 		return record
 	case f.Chains != nil:
-		return f.appendPartCells(record, row.parts)
+		return appendPartCells(record, row.parts, len(f.Chains)*len(partHeader))
 	default:
 		return append(record, row.SweptTimestamp, row.SweptAgeSeconds)
 	}

@@ -72,7 +72,7 @@ type Underwriter struct {
 	Format
 	// ReportProgress is called with the row count of each batch that is written, never concurrently.
 	ReportProgress func(rowCount int)
-	// ReportUnclaimed, unless nil, is called likewise for each row that is HISTORY_UNCLAIMED. chain is empty without Format.Chains.
+	// ReportUnclaimed, unless nil, is called likewise for each row or part that is HISTORY_UNCLAIMED. chain is empty without Format.Chains.
 	ReportUnclaimed func(chain string)
 }
 
@@ -109,9 +109,8 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 				return err
 			}
 			for i := range results {
-				if summary[results[i].kind]++; results[i].Reason == unclaimedReason && u.ReportUnclaimed != nil {
-					u.ReportUnclaimed(results[i].Chain)
-				}
+				summary[results[i].kind]++
+				u.reportUnclaimed(&results[i])
 			}
 			u.ReportProgress(len(results))
 			close(written)
@@ -119,6 +118,18 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 		})
 	}
 	return summary, group.Wait()
+}
+
+func (u Underwriter) reportUnclaimed(row *result) {
+	switch {
+	case u.ReportUnclaimed == nil:
+	case row.parts != nil:
+		for _, chain := range row.parts.unclaimedChains {
+			u.ReportUnclaimed(chain)
+		}
+	case row.Reason == unclaimedReason:
+		u.ReportUnclaimed("")
+	}
 }
 
 // batchTimer tells the delay that concurrent batches cause each other from the latency of one.

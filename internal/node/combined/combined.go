@@ -37,6 +37,7 @@ type Service struct {
 type chainsFile struct {
 	info       os.FileInfo
 	content    []byte
+	chains     []genesis.Chain
 	deployment *client.Deployment
 	// failure is why content is invalid.
 	failure error
@@ -87,7 +88,7 @@ func (s *Service) loadFile() (*chainsFile, error) {
 	if err == nil && (s.loaded == nil || !isSameVersion(s.loaded.info, info)) {
 		next := &chainsFile{info: info}
 		if next.content, err = os.ReadFile(s.chainsPath); err == nil {
-			next.deployment, next.failure = connectChains(next.content)
+			next.failure = next.connectChains()
 			s.replaceFile(next)
 		}
 	}
@@ -104,12 +105,23 @@ func isSameVersion(left, right os.FileInfo) bool {
 	return os.SameFile(left, right) && left.ModTime().Equal(right.ModTime()) && left.Size() == right.Size()
 }
 
-func connectChains(content []byte) (*client.Deployment, error) {
-	chains, err := genesis.ParseChains(content)
+func (f *chainsFile) connectChains() (err error) {
+	if f.chains, err = genesis.ParseChains(f.content); err == nil {
+		f.deployment, err = client.NewDeployment(f.chains, client.Config{})
+	}
+	return err
+}
+
+// ListChains returns the chains of the file, or none without one. The caller must not modify them.
+func (s *Service) ListChains() ([]genesis.Chain, error) {
+	if s.chainsPath == "" {
+		return nil, nil
+	}
+	file, err := s.loadFile()
 	if err != nil {
 		return nil, err
 	}
-	return client.NewDeployment(chains, client.Config{})
+	return file.chains, nil
 }
 
 func (s *Service) bindRequirements(requirements []*bcrv1.ChainRequirement) (*client.Combined, error) {
@@ -145,6 +157,10 @@ func (s *Service) BatchGetCombinedVerdicts(ctx context.Context, request *bcrv1.B
 	}
 	if err != nil {
 		return nil, err
+	}
+	if request.GetOutline() {
+		outlines, indexes, err := chains.GetOutlines(ctx, request.GetWallets())
+		return &bcrv1.BatchGetCombinedVerdictsResponse{Outlines: outlines, OutlineIndexes: indexes}, err
 	}
 	verdicts, err := chains.GetVerdicts(ctx, request.GetWallets())
 	return &bcrv1.BatchGetCombinedVerdictsResponse{Verdicts: verdicts}, err

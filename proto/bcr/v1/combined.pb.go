@@ -201,8 +201,10 @@ func (x *GetCombinedVerdictResponse) GetCertificate() *CombinedCertificate {
 type BatchGetCombinedVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 2,000.
-	Wallets       []string            `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
-	Requirements  []*ChainRequirement `protobuf:"bytes,2,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	Wallets      []string            `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Requirements []*ChainRequirement `protobuf:"bytes,2,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	// As in BatchGetVerdictsRequest.
+	Outline       bool `protobuf:"varint,3,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,12 +253,22 @@ func (x *BatchGetCombinedVerdictsRequest) GetRequirements() []*ChainRequirement 
 	return nil
 }
 
+func (x *BatchGetCombinedVerdictsRequest) GetOutline() bool {
+	if x != nil {
+		return x.Outline
+	}
+	return false
+}
+
 type BatchGetCombinedVerdictsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
-	Verdicts      []*CombinedVerdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdicts []*CombinedVerdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// As in BatchGetVerdictsResponse.
+	Outlines       []*CombinedVerdict `protobuf:"bytes,2,rep,name=outlines,proto3" json:"outlines,omitempty"`
+	OutlineIndexes []uint32           `protobuf:"varint,3,rep,packed,name=outline_indexes,json=outlineIndexes,proto3" json:"outline_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BatchGetCombinedVerdictsResponse) Reset() {
@@ -296,6 +308,20 @@ func (x *BatchGetCombinedVerdictsResponse) GetVerdicts() []*CombinedVerdict {
 	return nil
 }
 
+func (x *BatchGetCombinedVerdictsResponse) GetOutlines() []*CombinedVerdict {
+	if x != nil {
+		return x.Outlines
+	}
+	return nil
+}
+
+func (x *BatchGetCombinedVerdictsResponse) GetOutlineIndexes() []uint32 {
+	if x != nil {
+		return x.OutlineIndexes
+	}
+	return nil
+}
+
 var File_bcr_v1_combined_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_combined_proto_rawDesc = "" +
@@ -312,12 +338,15 @@ const file_bcr_v1_combined_proto_rawDesc = "" +
 	"\acertify\x18\x03 \x01(\bR\acertify\"\x8e\x01\n" +
 	"\x1aGetCombinedVerdictResponse\x121\n" +
 	"\averdict\x18\x01 \x01(\v2\x17.bcr.v1.CombinedVerdictR\averdict\x12=\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x1b.bcr.v1.CombinedCertificateR\vcertificate\"y\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1b.bcr.v1.CombinedCertificateR\vcertificate\"\x93\x01\n" +
 	"\x1fBatchGetCombinedVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12<\n" +
-	"\frequirements\x18\x02 \x03(\v2\x18.bcr.v1.ChainRequirementR\frequirements\"W\n" +
+	"\frequirements\x18\x02 \x03(\v2\x18.bcr.v1.ChainRequirementR\frequirements\x12\x18\n" +
+	"\aoutline\x18\x03 \x01(\bR\aoutline\"\xb5\x01\n" +
 	" BatchGetCombinedVerdictsResponse\x123\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x17.bcr.v1.CombinedVerdictR\bverdicts2\xe7\x01\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x17.bcr.v1.CombinedVerdictR\bverdicts\x123\n" +
+	"\boutlines\x18\x02 \x03(\v2\x17.bcr.v1.CombinedVerdictR\boutlines\x12'\n" +
+	"\x0foutline_indexes\x18\x03 \x03(\rR\x0eoutlineIndexes2\xe7\x01\n" +
 	"\x0fCombinedService\x12`\n" +
 	"\x12GetCombinedVerdict\x12!.bcr.v1.GetCombinedVerdictRequest\x1a\".bcr.v1.GetCombinedVerdictResponse\"\x03\x90\x02\x01\x12r\n" +
 	"\x18BatchGetCombinedVerdicts\x12'.bcr.v1.BatchGetCombinedVerdictsRequest\x1a(.bcr.v1.BatchGetCombinedVerdictsResponse\"\x03\x90\x02\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
@@ -352,15 +381,16 @@ var file_bcr_v1_combined_proto_depIdxs = []int32{
 	7, // 3: bcr.v1.GetCombinedVerdictResponse.certificate:type_name -> bcr.v1.CombinedCertificate
 	0, // 4: bcr.v1.BatchGetCombinedVerdictsRequest.requirements:type_name -> bcr.v1.ChainRequirement
 	6, // 5: bcr.v1.BatchGetCombinedVerdictsResponse.verdicts:type_name -> bcr.v1.CombinedVerdict
-	1, // 6: bcr.v1.CombinedService.GetCombinedVerdict:input_type -> bcr.v1.GetCombinedVerdictRequest
-	3, // 7: bcr.v1.CombinedService.BatchGetCombinedVerdicts:input_type -> bcr.v1.BatchGetCombinedVerdictsRequest
-	2, // 8: bcr.v1.CombinedService.GetCombinedVerdict:output_type -> bcr.v1.GetCombinedVerdictResponse
-	4, // 9: bcr.v1.CombinedService.BatchGetCombinedVerdicts:output_type -> bcr.v1.BatchGetCombinedVerdictsResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 6: bcr.v1.BatchGetCombinedVerdictsResponse.outlines:type_name -> bcr.v1.CombinedVerdict
+	1, // 7: bcr.v1.CombinedService.GetCombinedVerdict:input_type -> bcr.v1.GetCombinedVerdictRequest
+	3, // 8: bcr.v1.CombinedService.BatchGetCombinedVerdicts:input_type -> bcr.v1.BatchGetCombinedVerdictsRequest
+	2, // 9: bcr.v1.CombinedService.GetCombinedVerdict:output_type -> bcr.v1.GetCombinedVerdictResponse
+	4, // 10: bcr.v1.CombinedService.BatchGetCombinedVerdicts:output_type -> bcr.v1.BatchGetCombinedVerdictsResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_combined_proto_init() }

@@ -3336,8 +3336,10 @@ type BatchGetVerdictsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Consistency *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// At most 10,000.
-	Wallets       []string `protobuf:"bytes,2,rep,name=wallets,proto3" json:"wallets,omitempty"`
-	Policy        *Policy  `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	Wallets []string `protobuf:"bytes,2,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Policy  *Policy  `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Return outlines instead of verdicts. Most wallets of a book share one, so the response is far smaller.
+	Outline       bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3393,13 +3395,23 @@ func (x *BatchGetVerdictsRequest) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *BatchGetVerdictsRequest) GetOutline() bool {
+	if x != nil {
+		return x.Outline
+	}
+	return false
+}
+
 type BatchGetVerdictsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// In request order. Here a gap omits its terms if they are all the terms of the policy.
-	Verdicts      []*Verdict `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdicts []*Verdict `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The distinct verdicts without wallet, coverage and final_height, and for each wallet the index of its own.
+	Outlines       []*Verdict `protobuf:"bytes,3,rep,name=outlines,proto3" json:"outlines,omitempty"`
+	OutlineIndexes []uint32   `protobuf:"varint,4,rep,packed,name=outline_indexes,json=outlineIndexes,proto3" json:"outline_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BatchGetVerdictsResponse) Reset() {
@@ -3442,6 +3454,20 @@ func (x *BatchGetVerdictsResponse) GetCommitIndex() uint64 {
 func (x *BatchGetVerdictsResponse) GetVerdicts() []*Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *BatchGetVerdictsResponse) GetOutlines() []*Verdict {
+	if x != nil {
+		return x.Outlines
+	}
+	return nil
+}
+
+func (x *BatchGetVerdictsResponse) GetOutlineIndexes() []uint32 {
+	if x != nil {
+		return x.OutlineIndexes
 	}
 	return nil
 }
@@ -5597,14 +5623,17 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x13omit_full_gap_terms\x18\x04 \x01(\bR\x10omitFullGapTerms\"b\n" +
 	"\x12GetVerdictResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
-	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\x92\x01\n" +
+	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\xac\x01\n" +
 	"\x17BatchGetVerdictsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\awallets\x18\x02 \x03(\tR\awallets\x12&\n" +
-	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"j\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
+	"\aoutline\x18\x04 \x01(\bR\aoutline\"\xc0\x01\n" +
 	"\x18BatchGetVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
-	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\"\xc6\x01\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\x12+\n" +
+	"\boutlines\x18\x03 \x03(\v2\x0f.bcr.v1.VerdictR\boutlines\x12'\n" +
+	"\x0foutline_indexes\x18\x04 \x03(\rR\x0eoutlineIndexes\"\xc6\x01\n" +
 	"\x18ListVerdictClaimsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
@@ -6003,111 +6032,112 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	3,   // 47: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
 	96,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
 	97,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	3,   // 50: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 51: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
-	3,   // 52: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 53: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	98,  // 54: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	95,  // 55: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
-	3,   // 56: bcr.v1.PlanClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 57: bcr.v1.PlanClaimsRequest.policy:type_name -> bcr.v1.Policy
-	0,   // 58: bcr.v1.PlanClaimsRequest.renewal:type_name -> bcr.v1.Renewal
-	88,  // 59: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
-	60,  // 60: bcr.v1.PlanClaimsResponse.ranges:type_name -> bcr.v1.PlannedRange
-	61,  // 61: bcr.v1.PlanClaimsResponse.context:type_name -> bcr.v1.SigningContext
-	3,   // 62: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	99,  // 63: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
-	3,   // 64: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 65: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	94,  // 66: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	1,   // 67: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
-	66,  // 68: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	98,  // 69: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	96,  // 70: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	100, // 71: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	101, // 72: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	94,  // 73: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	102, // 74: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
-	69,  // 75: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	2,   // 76: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	103, // 77: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	103, // 78: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	104, // 79: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	105, // 80: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	76,  // 81: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	7,   // 82: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	9,   // 83: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	11,  // 84: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	13,  // 85: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	15,  // 86: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	17,  // 87: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	19,  // 88: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	21,  // 89: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	23,  // 90: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	26,  // 91: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	29,  // 92: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	31,  // 93: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	33,  // 94: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	35,  // 95: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	37,  // 96: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	39,  // 97: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	41,  // 98: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	43,  // 99: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	47,  // 100: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	49,  // 101: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	51,  // 102: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	53,  // 103: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	55,  // 104: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	57,  // 105: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	59,  // 106: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
-	63,  // 107: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
-	65,  // 108: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	71,  // 109: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	106, // 110: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	107, // 111: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	4,   // 112: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	73,  // 113: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	68,  // 114: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	75,  // 115: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	8,   // 116: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	10,  // 117: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	12,  // 118: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	14,  // 119: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	16,  // 120: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	18,  // 121: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	20,  // 122: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	22,  // 123: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	25,  // 124: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	27,  // 125: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	30,  // 126: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	32,  // 127: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	34,  // 128: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	36,  // 129: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	38,  // 130: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	40,  // 131: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	42,  // 132: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	46,  // 133: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	48,  // 134: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	50,  // 135: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	52,  // 136: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	54,  // 137: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	56,  // 138: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	58,  // 139: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	62,  // 140: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
-	64,  // 141: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
-	67,  // 142: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	72,  // 143: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	108, // 144: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	109, // 145: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	5,   // 146: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	74,  // 147: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	70,  // 148: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	77,  // 149: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	116, // [116:150] is the sub-list for method output_type
-	82,  // [82:116] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	97,  // 50: bcr.v1.BatchGetVerdictsResponse.outlines:type_name -> bcr.v1.Verdict
+	3,   // 51: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 52: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	3,   // 53: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 54: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	98,  // 55: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	95,  // 56: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	3,   // 57: bcr.v1.PlanClaimsRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 58: bcr.v1.PlanClaimsRequest.policy:type_name -> bcr.v1.Policy
+	0,   // 59: bcr.v1.PlanClaimsRequest.renewal:type_name -> bcr.v1.Renewal
+	88,  // 60: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
+	60,  // 61: bcr.v1.PlanClaimsResponse.ranges:type_name -> bcr.v1.PlannedRange
+	61,  // 62: bcr.v1.PlanClaimsResponse.context:type_name -> bcr.v1.SigningContext
+	3,   // 63: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	99,  // 64: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
+	3,   // 65: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	96,  // 66: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	94,  // 67: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	1,   // 68: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
+	66,  // 69: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	98,  // 70: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	96,  // 71: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	100, // 72: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	101, // 73: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	94,  // 74: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	102, // 75: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
+	69,  // 76: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	2,   // 77: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	103, // 78: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	103, // 79: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	104, // 80: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	105, // 81: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	76,  // 82: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	7,   // 83: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	9,   // 84: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	11,  // 85: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	13,  // 86: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	15,  // 87: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	17,  // 88: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	19,  // 89: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	21,  // 90: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	23,  // 91: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	26,  // 92: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	29,  // 93: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	31,  // 94: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	33,  // 95: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	35,  // 96: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	37,  // 97: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	39,  // 98: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	41,  // 99: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	43,  // 100: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	47,  // 101: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	49,  // 102: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	51,  // 103: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	53,  // 104: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	55,  // 105: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	57,  // 106: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	59,  // 107: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
+	63,  // 108: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
+	65,  // 109: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	71,  // 110: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	106, // 111: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	107, // 112: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	4,   // 113: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	73,  // 114: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	68,  // 115: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	75,  // 116: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	8,   // 117: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	10,  // 118: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	12,  // 119: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	14,  // 120: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	16,  // 121: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	18,  // 122: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	20,  // 123: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	22,  // 124: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	25,  // 125: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	27,  // 126: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	30,  // 127: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	32,  // 128: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	34,  // 129: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	36,  // 130: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	38,  // 131: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	40,  // 132: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	42,  // 133: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	46,  // 134: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	48,  // 135: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	50,  // 136: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	52,  // 137: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	54,  // 138: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	56,  // 139: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	58,  // 140: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	62,  // 141: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
+	64,  // 142: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
+	67,  // 143: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	72,  // 144: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	108, // 145: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	109, // 146: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	5,   // 147: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	74,  // 148: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	70,  // 149: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	77,  // 150: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	117, // [117:151] is the sub-list for method output_type
+	83,  // [83:117] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
