@@ -13,7 +13,7 @@ import (
 )
 
 const moduleFormat = `import type { JsonValue } from "@bufbuild/protobuf";
-export const catalog: { policies: JsonValue[]; newestDate: string; eventNames: Record<string, string> } = %s;
+export const catalog: { policies: JsonValue[]; newestDate: string; releaseDates: string[]; eventNames: Record<string, string> } = %s;
 `
 
 func main() {
@@ -29,7 +29,11 @@ func main() {
 			}
 		}
 	}
-	encoded, err := json.Marshal(map[string]any{"policies": policies, "newestDate": policy.NewestDate, "eventNames": eventNames})
+	var releaseDates []string
+	for _, release := range policy.ListReleases() {
+		releaseDates = append(releaseDates, release.Date)
+	}
+	encoded, err := json.Marshal(map[string]any{"policies": policies, "newestDate": policy.NewestDate, "releaseDates": releaseDates, "eventNames": eventNames})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -58,6 +58,7 @@ export interface Requirements {
 }
 
 export type CertificateErrorCode =
+  | "WrongChains"
   | "WrongRegistry"
   | "OldEpoch"
   | "WrongPolicy"

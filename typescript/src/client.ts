@@ -2,7 +2,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
 import { requireField } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
-import { type FollowOptions, followVerdicts } from "./follow.js";
+import { createBatchOpener, type FollowOptions, followVerdicts } from "./follow.js";
 import { routeThroughGateways } from "./gateways.js";
 import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
@@ -11,7 +11,7 @@ import type { Policy, Verdict } from "./generated/bcr/v1/verdict_pb.js";
 import { applyLocalClock, getBuiltinPolicy, getPolicyDate } from "./policy.js";
 
 /** Keeps a response of the largest verdicts within a replica's limit. */
-const verdictBatchSize = 2000;
+export const verdictBatchSize = 2000;
 
 export interface ClientOptions extends FailoverOptions {
   replicaUrls: readonly string[];
@@ -84,7 +84,7 @@ export class Client {
    * after a failure. It rejects if the request is invalid, if onChange fails, or if no replica has answered for retryTimeoutMs.
    */
   followVerdicts(wallets: readonly string[], policy: Policy, options: FollowOptions): Promise<void> {
-    return followVerdicts(this.#transport, wallets, policy, options);
+    return followVerdicts(createBatchOpener(this.#transport, policy), wallets, options);
   }
 
   /** Returns a verdict of any kind, signed by a majority of the replicas. Pass the certificate to verifyCertificate. */

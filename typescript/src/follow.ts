@@ -14,7 +14,7 @@ const requestBytesPerWallet = 45;
 /** How long a follower stays with a replica whose verdicts are unconfirmed. */
 const unconfirmedStreamLifetimeMs = 5000;
 /** The cursor of no verdict. A stream that resumes from it reports each of the wallet's events, and from 0 only the latest. */
-const unconfirmedChangeCursor = 1n << 61n;
+export const unconfirmedChangeCursor = 1n << 61n;
 
 /** From a call of onRetry until the next call of onCurrent, a verdict may be outdated. */
 export interface FollowOptions extends RetryOptions {
@@ -31,13 +31,37 @@ export interface FollowOptions extends RetryOptions {
   cursors?: Map<string, bigint>;
 }
 
-/** Implements Client.followVerdicts. */
-export async function followVerdicts(
-  servers: FailoverTransport,
-  wallets: readonly string[],
-  policy: Policy,
-  options: FollowOptions,
-): Promise<void> {
+/** The distinct lowercase wallets of one stream. */
+export interface Batch {
+  wallets: string[];
+  /** Returns the cursor from which a new stream resumes. */
+  getCursor(wallet: string): bigint;
+  signal: AbortSignal;
+  onRetry(failure: RegistryError): void;
+}
+
+/** Returns the responses about batch, across failures. */
+export type BatchOpener = (batch: Batch) => AsyncIterable<StreamVerdictsResponse>;
+
+/** Returns the BatchOpener of one registry. The clock of policy advances from now. */
+export function createBatchOpener(servers: FailoverTransport, policy: Policy): BatchOpener {
+  const clockOffset = policy.nowTimestamp && policy.nowTimestamp - getUnixTime();
+  return ({ wallets, getCursor, signal, onRetry }) => {
+    const openStream = (transport: Transport, signal: AbortSignal) => {
+      const request = {
+        wallets,
+        policy: { ...policy, nowTimestamp: getUnixTime() + clockOffset },
+        cursors: wallets.map(getCursor),
+      };
+      return createClient(RegistryService, transport).streamVerdicts(request, { signal });
+    };
+    const responses = servers.followStream(openStream, { signal, onRetry }, isProgress, wallets.length * requestBytesPerWallet);
+    return avoidUnconfirmed(responses, servers.serverCount);
+  };
+}
+
+/** Implements followVerdicts of Client and of CombinedClient. */
+export async function followVerdicts(openBatch: BatchOpener, wallets: readonly string[], options: FollowOptions): Promise<void> {
   const { signal, cursors = new Map<string, bigint>() } = options;
   // A replica cannot verify the checksum of an address that is already in lowercase.
   const invalidWallet = wallets.find((wallet) => wallet !== wallet.toLowerCase() && !isAddress(wallet));
@@ -46,32 +70,18 @@ export async function followVerdicts(
   if (distinctWallets.length === 0) throw new RegistryError(Reason.INVALID_ARGUMENT, "wallets is empty");
   const streams = Array.from({ length: Math.ceil(distinctWallets.length / maxWalletsPerStream) }, () => new AbortController());
   const outdatedStreams = new Set(streams);
-  const clockOffset = policy.nowTimestamp && policy.nowTimestamp - getUnixTime();
-
   const outage = options.onOutage && new BookOutage(streams, cursors, options.onOutage);
 
   async function followBatch(stream: AbortController, batchIndex: number): Promise<void> {
     const batch = distinctWallets.slice(batchIndex * maxWalletsPerStream, (batchIndex + 1) * maxWalletsPerStream);
     const withheld = new Map<string, bigint>();
-    const openStream = (transport: Transport, signal: AbortSignal) => {
-      const request = {
-        wallets: batch,
-        policy: { ...policy, nowTimestamp: getUnixTime() + clockOffset },
-        cursors: batch.map((wallet) => withheld.get(wallet) ?? cursors.get(wallet) ?? 0n),
-      };
-      return createClient(RegistryService, transport).streamVerdicts(request, { signal });
-    };
+    const getCursor = (wallet: string) => withheld.get(wallet) ?? cursors.get(wallet) ?? 0n;
     const onRetry = (failure: RegistryError) => {
       outdatedStreams.add(stream);
       options.onRetry?.(failure);
     };
-    const responses = servers.followStream(
-      openStream,
-      { signal: stream.signal, onRetry },
-      isProgress,
-      batch.length * requestBytesPerWallet,
-    );
-    for await (const { changes, pendingCount, cleanVerdictsCurrent } of avoidUnconfirmed(responses, servers.serverCount)) {
+    const responses = openBatch({ wallets: batch, getCursor, signal: stream.signal, onRetry });
+    for await (const { changes, pendingCount, cleanVerdictsCurrent } of responses) {
       for (const received of changes) {
         const change = (await outage?.filterChange(stream, withheld, received)) ?? received;
         if (change.wallets.length === 0) continue;

@@ -26,7 +26,44 @@ interface GenesisFile {
 
 /** Parses the text of a genesis.json. */
 export function parseGenesis(text: string): Genesis {
-  const file: GenesisFile = JSON.parse(text);
+  const file = JSON.parse(text);
+  if (file.chains) throw new RegistryError(Reason.INVALID_ARGUMENT, "the file has several chains: use parseChains");
+  return convertGenesis(file);
+}
+
+/** One of the registries of a deployment. */
+export interface Chain extends Genesis {
+  name: string;
+}
+
+/** Parses the text of a chains.json. */
+export function parseChains(text: string): Chain[] {
+  const file: { chains?: { name: string; registry_urls?: string[]; genesis?: GenesisFile }[] } = JSON.parse(text);
+  const chains = (file.chains ?? []).map(({ name, registry_urls: urls, genesis = {} }) => {
+    const converted = convertGenesis(genesis);
+    return { ...converted, name, replicaUrls: urls?.length ? urls : converted.replicaUrls };
+  });
+  const keys = chains.flatMap(({ name, chainId, registryId }) => [name, chainId, registryId.toLowerCase()]);
+  if (chains.length === 0 || new Set(keys).size < keys.length) {
+    throw new RegistryError(
+      Reason.INVALID_ARGUMENT,
+      "a chains.json must have chains with distinct names, chain ids and registry ids",
+    );
+  }
+  return chains;
+}
+
+/** Returns the chain that has both the name and the registry that a lender pins. */
+export function findChain(chains: readonly Chain[], pinned: { chain: string; registryId: string }): Chain {
+  const found = chains.find(
+    ({ name, registryId }) => name === pinned.chain && registryId.toLowerCase() === pinned.registryId.toLowerCase(),
+  );
+  if (found) return found;
+  const message = `the chain ${pinned.chain} with the registry ${pinned.registryId} is required, but is not among the given chains`;
+  throw new RegistryError(Reason.INVALID_ARGUMENT, message);
+}
+
+function convertGenesis(file: GenesisFile): Genesis {
   const { registry_id: registryId, source, signers = {}, signer_changes: changes = [], replicas, unfreezes = [] } = file;
   if (!registryId || !source || !replicas) {
     throw new RegistryError(Reason.INVALID_ARGUMENT, "a genesis file must have registry_id, source and replicas");

@@ -1,12 +1,16 @@
 export * from "./account.js";
 export * from "./certificate.js";
-export * from "./client.js";
+export { Client, type ClientOptions } from "./client.js";
+export * from "./combined.js";
+export * from "./combined-certificate.js";
+export type { RequiredChain } from "./combined-rule.js";
 export * from "./covering.js";
 export type { TypedData } from "./eip712.js";
 export { RegistryError } from "./errors.js";
 export type { FailoverOptions, RetryOptions } from "./failover.js";
 export type { FollowOptions } from "./follow.js";
 export * from "./generated/bcr/v1/certificate_pb.js";
+export * from "./generated/bcr/v1/combined_pb.js";
 export * from "./generated/bcr/v1/decisions_pb.js";
 export * from "./generated/bcr/v1/errors_pb.js";
 export * from "./generated/bcr/v1/registry_pb.js";

@@ -3,7 +3,7 @@ import { type VerdictChange, VerdictChangeSchema } from "./generated/bcr/v1/regi
 import { VerdictKind, VerdictReason } from "./generated/bcr/v1/verdict_pb.js";
 
 /** The cursor of every clean verdict. */
-const cleanCursor = 1n;
+export const cleanCursor = 1n;
 /** The key among the cursors that exists from the start of an outage until its end. */
 const outageKey = "outage";
 /** The value of outageKey during a call of onOutage. After a failure in it, the subscriber may have either report. */

@@ -41,10 +41,14 @@ export function listBuiltinPolicies(chainId: bigint, policyDate = catalog.newest
 
 /** reference is NAME@DATE, or a bare name for its version in listBuiltinPolicies. */
 export function getBuiltinPolicy(reference: string, chainId: bigint, policyDate?: string): Policy {
-  const hasDate = reference.includes("@");
+  const [referenceName, referenceDate] = reference.split(/@(.*)/s);
+  const hasDate = referenceDate !== undefined;
   const policies = hasDate ? listVersions(chainId) : listBuiltinPolicies(chainId, policyDate);
   const references = policies.map(({ name, date }) => (hasDate ? `${name}@${date}` : name));
-  if (references.includes(reference)) return policies[references.indexOf(reference)];
+  // The date of any release names the version that was then the newest.
+  const isRelease = !hasDate || catalog.releaseDates.includes(referenceDate);
+  const versions = policies.filter(({ name, date }) => name === referenceName && (!hasDate || date <= referenceDate));
+  if (isRelease && versions.length > 0) return versions[versions.length - 1];
   const choices = references.join(", ") || "it has none";
   throw new RegistryError(Reason.INVALID_ARGUMENT, `"${reference}" is not a built-in policy of chain ${chainId} (${choices})`);
 }

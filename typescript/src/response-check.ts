@@ -20,8 +20,11 @@ import type { Verdict } from "./generated/bcr/v1/verdict_pb.js";
 
 /** Throws if the message response is incomplete, or does not match the message request. */
 export function checkResponse(request: object, response: unknown): void {
-  const { wallets = [], heights = [] } = request as { wallets?: string[]; heights?: bigint[] };
-  if (isMessage(response, BatchGetVerdictsResponseSchema)) {
+  const { wallets = [], heights = [], outline } = request as { wallets?: string[]; heights?: bigint[]; outline?: boolean };
+  if (isMessage(response, BatchGetVerdictsResponseSchema) && outline) {
+    checkBatchSize("outlineIndexes", response.outlineIndexes.length, wallets.length);
+    for (const index of response.outlineIndexes) checkPresence("outline", response.outlines[index]);
+  } else if (isMessage(response, BatchGetVerdictsResponseSchema)) {
     checkVerdictBatch(wallets, response.verdicts);
   } else if (isMessage(response, CertifyBookResponseSchema)) {
     checkVerdictBatch(wallets, response.verdicts);
@@ -49,7 +52,7 @@ export function checkResponse(request: object, response: unknown): void {
   }
 }
 
-function checkVerdictBatch(wallets: string[], verdicts: Verdict[]): void {
+export function checkVerdictBatch(wallets: string[], verdicts: Verdict[]): void {
   checkBatchSize("verdicts", verdicts.length, wallets.length);
   for (const [index, { wallet }] of verdicts.entries()) {
     if (wallet.toLowerCase() !== wallets[index].toLowerCase()) {

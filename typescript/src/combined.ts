@@ -1,0 +1,213 @@
+import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
+import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
+import { verdictBatchSize } from "./client.js";
+import { mergeChainStreams } from "./combined-follow.js";
+import { combineParts, createUnavailablePart, getMaxLagMs, partTimeoutMs, type RequiredChain } from "./combined-rule.js";
+import { RegistryError, requireField } from "./errors.js";
+import { type FailoverOptions, FailoverTransport } from "./failover.js";
+import { createBatchOpener, type FollowOptions, followVerdicts } from "./follow.js";
+import {
+  type Certificate,
+  CertificateService,
+  type CombinedCertificate,
+  CombinedCertificateSchema,
+} from "./generated/bcr/v1/certificate_pb.js";
+import { GetCombinedVerdictRequestSchema } from "./generated/bcr/v1/combined_pb.js";
+import { Reason } from "./generated/bcr/v1/errors_pb.js";
+import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
+import { type CombinedVerdict, type Verdict, VerdictKind, type VerdictPart } from "./generated/bcr/v1/verdict_pb.js";
+import { type Chain, findChain } from "./genesis.js";
+import { applyLocalClock } from "./policy.js";
+import { checkVerdictBatch } from "./response-check.js";
+
+/** Bounds the reads of a chain for one combined verdict. */
+const maxReadRounds = 3;
+
+/** Parses the output of `bcr policy requirements`. */
+export function parseRequirements(json: JsonValue): RequiredChain[] {
+  return fromJson(GetCombinedVerdictRequestSchema, json).requirements.map(({ chain, registryId, policy }) => {
+    if (!policy) throw new RegistryError(Reason.INVALID_ARGUMENT, `the requirement of the chain ${chain} has no policy`);
+    return { chain, registryId, policy };
+  });
+}
+
+interface ChainReader extends RequiredChain {
+  chainId: bigint;
+  transport: FailoverTransport;
+  registry: ServiceClient<typeof RegistryService>;
+  certificates: ServiceClient<typeof CertificateService>;
+}
+
+interface PartResponse {
+  commitIndex: bigint;
+  verdicts: Verdict[];
+  outlineIndexes?: number[];
+  certificate?: Certificate;
+}
+
+/** The latest response of a chain. With a failure, only its EVENTS_FOUND verdicts count. */
+interface PartResult {
+  response?: PartResponse;
+  failure?: Error;
+  /** The value of performance.now at which the response is older than max_lag. */
+  expiryTime?: number;
+}
+
+/**
+ * Gives a lender one verdict for several chains. Every verdict has a part for each requirement. A chain that is silent, refuses the
+ * request, or answers for another chain or wallet gets an UNKNOWN part with the reason CHAIN_UNAVAILABLE. A call rejects only if its
+ * arguments are invalid, its signal aborts, or every chain refuses it.
+ */
+export class CombinedClient {
+  readonly #readers: ChainReader[];
+  readonly #retryTimeoutMs?: number;
+
+  /** chains gives only the URLs of the required registries. By default a chain is silent after 5 s for one wallet, and 15 s for several. */
+  constructor(
+    chains: readonly Chain[],
+    requirements: readonly RequiredChain[],
+    options: Omit<FailoverOptions, "registryId"> = {},
+  ) {
+    if (requirements.length === 0 || new Set(requirements.map(({ chain }) => chain)).size < requirements.length) {
+      throw new RegistryError(Reason.INVALID_ARGUMENT, "requirements must have at least one chain, and repeat none");
+    }
+    this.#retryTimeoutMs = options.retryTimeoutMs;
+    this.#readers = requirements.map((required) => {
+      const { registryId, chainId, replicaUrls } = findChain(chains, required);
+      const transport = new FailoverTransport("replica", replicaUrls, { ...options, registryId });
+      const [registry, certificates] = [createClient(RegistryService, transport), createClient(CertificateService, transport)];
+      return { ...required, registryId, chainId, transport, registry, certificates };
+    });
+  }
+
+  /** A linearizable read of each chain, with ages on the local clock. */
+  async getVerdict(wallet: string, options?: CallOptions): Promise<CombinedVerdict> {
+    const results = await this.#readParts([wallet], options, async ({ registry, policy }) => {
+      const request = { wallet, policy: applyLocalClock(policy), omitFullGapTerms: true };
+      const { commitIndex, verdict } = await registry.getVerdict(request, this.#addPartTimeout(options));
+      return { commitIndex, verdicts: [requireField(verdict, "verdict")] };
+    });
+    return this.#combineResults(results, wallet, 0);
+  }
+
+  /** getVerdict for any number of wallets, in their order. A chain that fails a batch is unavailable for the later ones. */
+  getVerdicts(wallets: readonly string[], options?: CallOptions): Promise<CombinedVerdict[]> {
+    return this.#readBook(wallets, false, options);
+  }
+
+  /** getVerdicts without any wallet, coverage and finalHeight. Wallets with the same result share one object, so it is much faster. */
+  getOutlines(wallets: readonly string[], options?: CallOptions): Promise<CombinedVerdict[]> {
+    return this.#readBook(wallets, true, options);
+  }
+
+  async #readBook(wallets: readonly string[], outline: boolean, options?: CallOptions): Promise<CombinedVerdict[]> {
+    const verdicts: CombinedVerdict[] = [];
+    let results: PartResult[] = [];
+    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
+      const [batch, earlierResults] = [wallets.slice(offset, offset + verdictBatchSize), results];
+      results = await this.#readParts(batch, options, async ({ registry, policy }, chainIndex) => {
+        const failure = earlierResults[chainIndex]?.failure;
+        if (failure instanceof RegistryError && failure.retryable) throw failure;
+        const response = await registry.batchGetVerdicts({ wallets: batch, policy: applyLocalClock(policy), outline }, options);
+        return outline ? { ...response, verdicts: response.outlineIndexes.map((index) => response.outlines[index]) } : response;
+      });
+      const outlines = new Map<string, CombinedVerdict>();
+      for (const [index, wallet] of batch.entries()) {
+        const key = outline ? results.map(({ response }) => response?.outlineIndexes?.[index]).join() : wallet;
+        const verdict = outlines.get(key) ?? this.#combineResults(results, outline ? "" : wallet, index);
+        if (outline) outlines.set(key, verdict);
+        verdicts.push(verdict);
+      }
+    }
+    return verdicts;
+  }
+
+  /** Has each chain sign its part. Pass the certificate to verifyCombinedCertificate. It is absent if a part is CHAIN_UNAVAILABLE. */
+  async certifyVerdict(
+    wallet: string,
+    options?: CallOptions,
+  ): Promise<{ verdict: CombinedVerdict; certificate?: CombinedCertificate }> {
+    const results = await this.#readParts([wallet], options, async ({ certificates, policy }) => {
+      const response = await certificates.certifyVerdict({ wallet, policy }, this.#addPartTimeout(options));
+      return { ...response, verdicts: [requireField(response.verdict, "verdict")] };
+    });
+    const parts = results.flatMap(({ response, failure }) => (!failure && response?.certificate) || []);
+    const certificate = parts.length === results.length ? create(CombinedCertificateSchema, { parts }) : undefined;
+    return { verdict: this.#combineResults(results, wallet, 0), certificate };
+  }
+
+  /**
+   * Client.followVerdicts for the combined verdicts, with one cursor for each wallet. Each change names its chain and has all parts.
+   * A chain that confirms nothing for 5 s is CHAIN_UNAVAILABLE, and the others' events still arrive. It rejects once the streams of all
+   * chains have failed. A resumed follower can repeat the events of a wallet that it had reported.
+   */
+  followVerdicts(wallets: readonly string[], options: FollowOptions): Promise<void> {
+    const chains = this.#readers.map((reader) => ({ ...reader, openBatch: createBatchOpener(reader.transport, reader.policy) }));
+    return followVerdicts((batch) => mergeChainStreams(chains, batch, this.#retryTimeoutMs ?? 15_000), wallets, options);
+  }
+
+  #addPartTimeout(options?: CallOptions): CallOptions {
+    return { ...options, timeoutMs: options?.timeoutMs || this.#retryTimeoutMs || partTimeoutMs };
+  }
+
+  /** Reads all chains concurrently, and then again each whose response has become older than its max_lag meanwhile. */
+  async #readParts(
+    wallets: string[],
+    options: CallOptions | undefined,
+    read: (reader: ChainReader, chainIndex: number) => Promise<PartResponse>,
+  ): Promise<PartResult[]> {
+    const invalidWallet = wallets.find((wallet) => !/^0x[0-9a-f]{40}$/i.test(wallet));
+    if (invalidWallet !== undefined) throw new RegistryError(Reason.INVALID_ARGUMENT, "a wallet is not 0x and 40 hex digits");
+    const results: PartResult[] = this.#readers.map(() => ({}));
+    const readPart = async (chainIndex: number) => {
+      const reader = this.#readers[chainIndex];
+      try {
+        const response = await read(reader, chainIndex);
+        if (!response.outlineIndexes) checkVerdictBatch(wallets, response.verdicts); // The transport has checked a batch.
+        const foreign = response.verdicts.find(({ chainId }) => chainId !== reader.chainId);
+        if (foreign)
+          throw new RegistryError(
+            Reason.WRONG_REGISTRY,
+            `its verdict is about chain ${foreign.chainId}, expected ${reader.chainId}`,
+          );
+        results[chainIndex] = { response, expiryTime: performance.now() + getMaxLagMs(reader.policy) };
+      } catch (error) {
+        results[chainIndex].failure = error as Error;
+      }
+    };
+    let chainIndexes = [...results.keys()];
+    for (let round = 0; round < maxReadRounds && chainIndexes.length > 0; round++) {
+      await Promise.all(chainIndexes.map(readPart));
+      options?.signal?.throwIfAborted();
+      if (results.every(isRefused)) throw results[0].failure;
+      chainIndexes = [...results.keys()].filter((chainIndex) => isExpired(results[chainIndex]));
+    }
+    for (const chainIndex of chainIndexes) {
+      const message = `each of its ${maxReadRounds} responses became older than max_lag while the other chains were read`;
+      results[chainIndex].failure = new Error(message);
+    }
+    return results;
+  }
+
+  #combineResults(results: PartResult[], wallet: string, walletIndex: number): CombinedVerdict {
+    const address = wallet.toLowerCase();
+    const parts = results.map(({ response, failure }, chainIndex): VerdictPart => {
+      const reader = this.#readers[chainIndex];
+      const verdict = response?.verdicts[walletIndex];
+      if (failure && verdict?.kind !== VerdictKind.EVENTS_FOUND)
+        return createUnavailablePart(reader, failure, address, reader.chainId);
+      const { chain, registryId } = reader;
+      return { $typeName: "bcr.v1.VerdictPart", chain, registryId, commitIndex: response?.commitIndex ?? 0n, verdict };
+    });
+    return combineParts(address, parts);
+  }
+}
+
+function isRefused({ response, failure }: PartResult): boolean {
+  return !response && !(failure instanceof RegistryError && failure.retryable);
+}
+
+/** A proven event does not expire. */
+function isExpired({ response, failure, expiryTime = Infinity }: PartResult): boolean {
+  return !failure && performance.now() > expiryTime && !!response?.verdicts.some(({ kind }) => kind !== VerdictKind.EVENTS_FOUND);
+}
