@@ -19,8 +19,9 @@ const contentTypes = {
 };
 
 /** The page has its own origin, so every API call is subject to CORS. */
-async function servePage(testContext, config, tlsOptions) {
-  const server = (tlsOptions ? https : http).createServer(tlsOptions ?? {}, ({ url }, response) => {
+export async function servePage(testContext, config, tlsOptions) {
+  const server = (tlsOptions ? https : http).createServer(tlsOptions ?? {}, (request, response) => {
+    const [url] = request.url.split("?");
     if (!(url in contentTypes)) return response.writeHead(404).end();
     const path = join(repositoryDirectory, "examples/borrower-web/public", url);
     response
@@ -34,7 +35,7 @@ async function servePage(testContext, config, tlsOptions) {
 }
 
 /** Installs an EIP-1193 wallet in every tab. A test may replace approveSignature, which stands for the user. */
-async function installWallet(profile, account) {
+export async function installWallet(profile, account) {
   const wallet = { account, promptCount: 0, approveSignature: () => true };
   let connectedAddresses = [];
   await profile.exposeFunction("handleWalletRequest", async ({ method, params }) => {

@@ -37,7 +37,7 @@ export function writeLiquidations(path, wallet, liquidations) {
   writeFileSync(path, liquidations.map((liquidation) => `${JSON.stringify({ contract, topics, ...liquidation })}\n`).join(""));
 }
 
-/** A process name is "source", "replica-N", "watcher-N" or "keeper-N", with N from 1. */
+/** A process name is "source", "replica-N", "watcher-N" or "keeper-N", with N from 1. With several chains it is "CHAIN/replica-N". */
 class Cluster {
   dataDirectory = mkdtempSync(join(tmpdir(), "bcr-web-"));
   #eventsPath = `${this.dataDirectory}.jsonl`;
@@ -57,7 +57,8 @@ class Cluster {
     // A source directory selects a single source, which the tests restart to add events.
     const sourceArgument = `--source-dir=${join(this.dataDirectory, "source")}`;
     const eventArguments = devArguments.includes("--extra-events") ? [] : ["--extra-events", this.#eventsPath];
-    const chainArguments = [sourceArgument, ...eventArguments, "--source-arg=--blocks=1000"];
+    const sourceArguments = devArguments.includes("--chain") ? [] : [sourceArgument];
+    const chainArguments = [...sourceArguments, ...eventArguments, "--source-arg=--blocks=1000"];
     this.#spawnChild(
       ["dev", "--data-dir", this.dataDirectory, "--base-port=0", ...chainArguments, ...devArguments],
       "pipe",
@@ -78,7 +79,9 @@ class Cluster {
       if (name) this.#variables[name] = value;
       if (!line.includes("The cluster is ready")) continue;
       this.genesisPath = this.#variables.BCR_GENESIS;
-      this.genesis = JSON.parse(readFileSync(this.genesisPath));
+      const file = JSON.parse(readFileSync(this.genesisPath));
+      this.chains = file.chains;
+      this.genesis = file.chains?.[0].genesis ?? file;
       this.replicaUrls = this.genesis.replicas.map((replica) => replica.client_url);
       this.sourceUrl = this.#variables.BCR_SOURCE;
       return this.#findProcesses(child.pid);
@@ -89,8 +92,10 @@ class Cluster {
   #findProcesses(parentPid) {
     for (const pid of execFileSync("pgrep", ["-P", String(parentPid)], { encoding: "utf8" }).match(/\d+/g)) {
       const args = readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0").slice(1, -1);
+      if (this.chains && args[0] !== "node") continue;
+      const chainName = this.chains && (args.join(" ").match(/\/chains\/([^/]+)\//)?.[1] ?? this.chains[0].name);
       const name = args[0] === "source" ? "source" : args.join(" ").match(/(replica|watcher|keeper)-\d+/)[0];
-      this.#processes.set(name, { pid: Number(pid), args });
+      this.#processes.set(chainName ? `${chainName}/${name}` : name, { pid: Number(pid), args });
     }
   }
 

@@ -12,7 +12,6 @@ import {
   type Limits,
   listBuiltinPolicies,
   type Policy,
-  parsePolicy,
   Reason,
   RegistryError,
   type SealedClaim,
@@ -24,6 +23,8 @@ import {
 } from "@wuyan-lending/bcr";
 import { del, get, keys, set } from "idb-keyval";
 import { isAddress } from "viem";
+import { ChainMonitor } from "./chains";
+import type { Config } from "./config";
 import { describeError, describeSeal, describeStoredClaim, noClaimNeededText, submissionTexts } from "./text";
 import { getSigner } from "./wallet";
 
@@ -37,18 +38,6 @@ const bondPattern = /^\d{1,19}$/;
 const defaultPolicyName = "never-liquidated";
 /** The value of the windowMs field that requires only the policy's minimum. */
 export const policyWindowValue = "policy";
-
-/** The content of config.json. */
-export interface Config {
-  replicaUrls: string[];
-  sourceUrls: string[];
-  /** The registry_id of the genesis file. */
-  registryId?: string;
-  /** The name of the unit in which the registry keeps balances. The default is "units". */
-  unit?: string;
-  /** Outputs of `bcr policy show --json`. Each replaces the built-in policy of the same name. */
-  policies?: Parameters<typeof parsePolicy>[0][];
-}
 
 export type Fields = Record<"policy" | "wallet" | "bond" | "windowMs", string>;
 
@@ -93,7 +82,9 @@ function waitForNextPoll(): Promise<void> {
 
 export class Session {
   readonly client: Client;
-  readonly #source: Source;
+  #source?: Source;
+  /** Set if the deployment has several chains. */
+  readonly chains?: ChainMonitor;
   policies: Policy[] = [];
   limits?: Limits;
   account?: Account;
@@ -117,7 +108,7 @@ export class Session {
     readonly onChange: () => void,
   ) {
     this.client = new Client({ replicaUrls: config.replicaUrls, registryId: config.registryId, retryTimeoutMs: 5000 });
-    this.#source = createSource(config.sourceUrls, { retryTimeoutMs: 5000 });
+    this.chains = config.chains && new ChainMonitor(config.chains, config.policies, onChange);
   }
 
   get policy(): Policy {
@@ -220,7 +211,7 @@ export class Session {
     const { source, limits } = state;
     const builtins = listBuiltinPolicies(source?.chainId ?? 0n, getPolicyDate(state));
     const candidates = [
-      ...(this.config.policies ?? []).map(parsePolicy),
+      ...this.config.policies.filter(({ chainId }) => !this.chains || chainId === 0n || chainId === source?.chainId),
       ...builtins.filter(({ name }) => name === defaultPolicyName),
       ...builtins,
     ];
@@ -245,7 +236,11 @@ export class Session {
       localStorage.setItem(account.signer.address, JSON.stringify(this.fields));
       // The plan has the window that the form displayed. If the current limits refuse it, the form then offers those.
       const request = { wallet, policy: this.policy, bond: BigInt(bond), windowMs: this.windowMs };
-      this.limits = (await this.client.registry.getRegistry({})).limits;
+      const { limits, sourceUrls } = await this.client.registry.getRegistry({});
+      this.limits = limits;
+      if (!this.config.sourceUrls && sourceUrls.length === 0)
+        throw new Error("Neither the registry nor config.json names a source.");
+      this.#source ??= createSource(this.config.sourceUrls ?? sourceUrls, { retryTimeoutMs: 5000 });
       const plan = await account.planClaims(this.#source, request);
       const [hasSeries, status, timestamps] = await Promise.all([
         this.#checkSeriesCoverage(this.policy),
@@ -368,7 +363,9 @@ export class Session {
     this.#polling = new AbortController();
     this.status = undefined;
     this.statusError = "";
-    if (isAddress(this.fields.wallet) && bondPattern.test(this.fields.bond)) void this.#pollStatus(this.#polling.signal);
+    if (!isAddress(this.fields.wallet) || !bondPattern.test(this.fields.bond)) return;
+    void this.#pollStatus(this.#polling.signal);
+    void this.chains?.pollVerdict(this.fields.wallet, this.#buildRequirements(), this.#polling.signal);
   }
 
   async #pollStatus(signal: AbortSignal): Promise<void> {

@@ -1,4 +1,12 @@
-import { type Account, ClaimStatus, hashFilter, type SealedClaim, type Verdict } from "@wuyan-lending/bcr";
+import {
+  type Account,
+  ClaimStatus,
+  hashFilter,
+  type SealedClaim,
+  type Verdict,
+  VerdictKind,
+  VerdictReason,
+} from "@wuyan-lending/bcr";
 import { html, nothing } from "lit-html";
 import { guard } from "lit-html/directives/guard.js";
 import { policyWindowValue, type Review, type Session, type Status } from "./session";
@@ -18,7 +26,7 @@ export function renderPage(session: Session) {
   const message = session.activity || session.notice;
   const error = session.actionError || session.statusError;
   return html`
-    <main>${renderContent(session)}</main>
+    <main>${renderChains(session)}${renderContent(session)}</main>
     <footer>
       <p role="status" ?hidden=${!message}>${message}</p>
       <p role="alert" class="failure" ?hidden=${!error}>${error}</p>
@@ -29,6 +37,32 @@ function renderContent(session: Session) {
   const { account, review } = session;
   if (!account) return renderIntroduction(session);
   return review ? renderReview(session, account, review) : [renderStatus(session), renderForm(session, account)];
+}
+
+/** Shows what a lender of all chains sees. Each link opens this page for a claim on that chain. */
+function renderChains({ chains, config, account, review }: Session) {
+  if (!chains) return nothing;
+  if (review) return html`<p>This claim is about the chain <b>${config.chainName}</b>.</p>`;
+  const { verdict, errorText } = chains;
+  const renderKind = (kind?: VerdictKind) =>
+    kind === undefined
+      ? "…"
+      : html`<span class=${kind === VerdictKind.CLEAN ? "success" : "warning"}>${VerdictKind[kind].replace("_", " ")}</span>`;
+  const items = chains.chains.map(({ name }, index) => {
+    const part = verdict?.parts[index].verdict;
+    const label =
+      name === config.chainName
+        ? html`<b>${name}</b> (this page)`
+        : html`<a href="?chain=${encodeURIComponent(name)}">${name}</a>`;
+    const suffix = part?.reason === VerdictReason.CHAIN_UNAVAILABLE ? ", its registry gave no verdict" : "";
+    return html`<li>${label}${account ? html`: ${renderKind(part?.kind)}${suffix}` : nothing}</li>`;
+  });
+  return html`
+    <section aria-label="All chains">
+      <h2>${account ? html`All chains: ${renderKind(verdict?.kind)}` : "Chains"}</h2>
+      <ul>${items}</ul>
+      <small>${errorText || "A lender needs CLEAN on every chain. Each has its own claims and balance."}</small>
+    </section>`;
 }
 
 function renderIntroduction(session: Session) {
@@ -53,7 +87,7 @@ function renderVerdict(session: Session, { requirements, verdict, claims, otherW
   const { title, detail, className } = summarizeVerdict(verdict, name, hasOpenClaim);
   const { unit } = session.config;
   return html`
-    <h2 aria-live="polite">Verdict: <span class=${className}>${title}</span></h2>
+    <h2 aria-live="polite">Verdict${session.chains ? ` on ${session.config.chainName}` : ""}: <span class=${className}>${title}</span></h2>
     <p>${detail}</p>
     <small>${name}, bond ≥ ${formatAmount(minBond, unit)}, ${minWindowMs > 0n ? `window ≥ ${formatDuration(minWindowMs)}` : "any window"}, wallet ${verdict.wallet}</small>
     ${[...claims.toReversed(), ...otherWalletClaims].map((claim) => renderClaim(session, claim, verdict))}

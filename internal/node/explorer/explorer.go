@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -19,7 +22,7 @@ const contentSecurityPolicy = "default-src 'self'; connect-src *; img-src data:;
 var assets embed.FS
 
 // Register serves the explorer at / and its files under /explorer/.
-func Register(mux *http.ServeMux, getCatalog func() (policy.Catalog, error)) {
+func Register(mux *http.ServeMux, registryID common.Hash, getCatalog func() (policy.Catalog, error), listChains func() ([]genesis.Chain, error)) {
 	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		serveAsset(response, request, "index.html")
@@ -29,13 +32,34 @@ func Register(mux *http.ServeMux, getCatalog func() (policy.Catalog, error)) {
 	})
 	mux.HandleFunc("GET /explorer/catalog.json", func(response http.ResponseWriter, _ *http.Request) {
 		builtins, err := getCatalog()
-		if err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(buildCatalog(builtins)) // A write fails only if the client is gone.
+		serveJSON(response, buildCatalog(builtins), err)
 	})
+	mux.HandleFunc("GET /explorer/chains.json", func(response http.ResponseWriter, _ *http.Request) {
+		chains, err := listChains()
+		listed := []listedChain{}
+		for _, chain := range chains {
+			listed = append(listed, listedChain{chain.Name, chain.Genesis.RegistryID.Hex(), chain.ListClientURLs()[0], chain.Genesis.RegistryID == registryID})
+		}
+		serveJSON(response, listed, err)
+	})
+}
+
+// listedChain is the part of a chains.json that the pages need.
+type listedChain struct {
+	Name       string `json:"name"`
+	RegistryID string `json:"registryId"`
+	URL        string `json:"url"`
+	// IsOwn marks the chain of this replica.
+	IsOwn bool `json:"isOwn"`
+}
+
+func serveJSON(response http.ResponseWriter, value any, err error) {
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(value) // A write fails only if the client is gone.
 }
 
 // serveAsset sends a whole file. A Range header can name thousands of parts, which would be built outside the page's worker.

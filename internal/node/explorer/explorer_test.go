@@ -5,15 +5,18 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/node/explorer"
 	"github.com/wuyan-lending/bcr/policy"
 )
 
 func sendRequest(method, path string) *httptest.ResponseRecorder {
 	mux, response := http.NewServeMux(), httptest.NewRecorder()
-	explorer.Register(mux, func() (policy.Catalog, error) { return policy.Catalog{Chain: policy.Base}, nil })
+	getCatalog := func() (policy.Catalog, error) { return policy.Catalog{Chain: policy.Base}, nil }
+	explorer.Register(mux, common.Hash{}, getCatalog, func() ([]genesis.Chain, error) { return nil, nil })
 	mux.ServeHTTP(response, httptest.NewRequest(method, path, nil))
 	return response
 }

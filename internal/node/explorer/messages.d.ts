@@ -22,6 +22,9 @@ export type Filter = Received<typeof api.FilterSchema>;
 export type HeightRange = Received<typeof api.HeightRangeSchema>;
 export type ChainEvent = WithFields<Received<typeof api.EventSchema>, "position">;
 export type Verdict = Received<typeof api.VerdictSchema> & { event: ChainEvent | undefined };
+export type CombinedVerdict = Omit<Received<typeof api.CombinedVerdictSchema>, "parts"> & {
+  parts: (Received<typeof api.VerdictPartSchema> & { verdict: Verdict })[];
+};
 export type Series = WithFields<Received<typeof api.SeriesSchema>, "definition"> & { definition: { filter: Filter } };
 export type SealedClaim = WithFields<Received<typeof api.SealedClaimSchema>, "checkpoint"> & {
   claim: WithFields<Received<typeof api.ClaimSchema>, "authorization" | "scope"> & { scope: { filter: Filter } };

@@ -13,13 +13,22 @@ export class UnavailableError extends Error {}
  * @param {RequestOf<Name>} request
  * @returns {Promise<ResponseOf<Name>>}
  */
-export async function callRegistry(method, request, replicaUrl = ".", timeoutMs = requestTimeoutMs) {
-  const response = await fetch(`${replicaUrl}/bcr.v1.RegistryService/${method}`, {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(request),
-    signal: AbortSignal.timeout(timeoutMs),
-  }).catch(() => undefined);
+export function callRegistry(method, request, replicaUrl = ".", timeoutMs = requestTimeoutMs) {
+  return callService(`${replicaUrl}/bcr.v1.RegistryService/${method}`, request, timeoutMs);
+}
+
+/** @param {string} url @param {object} request @param {number} timeoutMs */
+export function callService(url, request, timeoutMs) {
+  return fetchJson(
+    url,
+    { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request) },
+    timeoutMs,
+  );
+}
+
+/** @param {string} url @param {RequestInit} options */
+export async function fetchJson(url, options = { cache: "no-store" }, timeoutMs = requestTimeoutMs) {
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(timeoutMs) }).catch(() => undefined);
   const message = await response?.json().catch(() => undefined);
   if (!message) throw new UnavailableError("no response");
   if (response?.ok) return message;

@@ -1,4 +1,5 @@
 import { UnavailableError } from "./api.js";
+import { unpinChains } from "./chains.js";
 import { openMemberPage, renderClaim } from "./claim.js";
 import { createElement, createNote } from "./elements.js";
 import { renderOverview } from "./overview.js";
@@ -80,7 +81,12 @@ linkNotice.addEventListener("submit", ({ submitter }) => {
   saveRequirements(submitter === linkNotice.keep ? undefined : {});
   followRoute();
 });
-main.addEventListener("submit", ({ target }) => openMemberPage(/** @type {HTMLFormElement} */ (target)));
+main.addEventListener("submit", ({ target }) => {
+  const form = /** @type {HTMLFormElement} */ (target);
+  if (form.id !== "unpin-chains") return openMemberPage(form);
+  unpinChains();
+  followRoute();
+});
 document.addEventListener("submit", (event) => event.preventDefault());
 // After a reload the content arrives too late for the browser to restore the position.
 document.addEventListener("scrollend", () => history.replaceState({ ...history.state, scrollY }, ""));

@@ -35,7 +35,7 @@ const explanations = {
   ],
   HISTORY_UNCLAIMED: [
     "Part of this wallet's history has no claim that meets your requirements. It may or may not be clean.",
-    "Ask the borrower to claim the missing blocks under this policy, with your minimum bond and window.",
+    "Ask the borrower to claim the missing blocks under this policy, with your minimum bond and window, or the operator for a series from block 0, which covers every wallet.",
   ],
   TAIL_UNCLAIMED: [
     "The older history is claimed, but recent blocks are not, so a recent event could be missing.",
@@ -86,13 +86,13 @@ function describeAge(timestamp, nowTimestamp) {
   return timestamp ? `${formatDuration(Math.max(0, nowTimestamp - Number(timestamp)) * 1000)} old` : "of unknown age";
 }
 
-/** Shows the commands that ask this replica the same question. @param {Evaluation} evaluation */
-export function renderCommands({ verdict, requirements }) {
+/** Shows the commands that ask the same question. @param {Evaluation} evaluation @param {string} [chainName] Set if there are several chains. */
+export function renderCommands({ verdict, requirements }, chainName) {
   const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = requirements;
-  const flags =
-    `--registry ${location.origin} --wallet ${verdict.wallet} --policy ${policy.name} ` +
-    `--min-bond ${minBond} --min-window ${minWindowMs / 1000}s --first-height ${firstHeight}`;
-  const certify = `bcr verdict ${flags} --max-age ${maxAgeMs / 1000}s --covers now --certificate certificate.json`;
+  const sharedFlags = `--wallet ${verdict.wallet} --policy ${policy.name} --min-bond ${minBond} --min-window ${minWindowMs / 1000}s`;
+  const flags = `--registry ${location.origin} ${sharedFlags} --first-height ${firstHeight}`;
+  const verdictFlags = chainName ? `--genesis chains.json ${sharedFlags}` : flags;
+  const certify = `bcr verdict ${verdictFlags} --max-age ${maxAgeMs / 1000}s --covers now --certificate certificate.json`;
   return createSection(
     "Commands",
     createNote(
@@ -100,6 +100,11 @@ export function renderCommands({ verdict, requirements }) {
         "This command waits for a verdict that covers the present, and stores it as a signed certificate:",
     ),
     createCode(certify),
+    chainName
+      ? createNote(
+          `It covers every chain, each from block 0. Get chains.json from the operator, or from ${location.origin}/chains.json.`,
+        )
+      : "",
     ...(verdict.event ? [createNote("This one lists the wallet's events:"), createCode(`bcr history ${flags}`)] : []),
     location.protocol === "https:" ? createNote("Add --genesis FILE if the registry has its own certificate authority.") : "",
   );
@@ -107,24 +112,21 @@ export function renderCommands({ verdict, requirements }) {
 
 /**
  * @param {Evaluation} evaluation
- * @param {{ nowTimestamp: number, eventTimestamp?: string, proofLink?: HTMLElement, warnings: HTMLElement[] }} details
+ * @param {{ nowTimestamp: number, eventTimestamp?: string, proofLink?: HTMLElement, warnings: HTMLElement[], chainName?: string }} details
  */
-export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofLink, warnings }) {
+export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofLink, warnings, chainName }) {
   const { kind, wallet, event, coverage, gaps, gapsTruncated, chainId, sweptHeight, sweptTimestamp } = evaluation.verdict;
   const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = evaluation.requirements;
   const [meaning, nextStep] = explainVerdict(evaluation);
   const replicaLinks = nextStep === unconfirmedStep ? listReplicaLinks() : [];
+  const badge = createBadge(kind, event && activityNames[policy.name] && "ACTIVITY");
   const minimums = `bond ≥ ${formatInteger(minBond)}, window ≥ ${formatDuration(minWindowMs)}, age ≤ ${formatDuration(maxAgeMs)}`;
   return createElement(
     "section",
     { "aria-label": "Verdict" },
-    createElement(
-      "h1",
-      { class: "verdict" },
-      createBadge(kind, event && activityNames[policy.name] && "ACTIVITY"),
-      " ",
-      createCode(wallet),
-    ),
+    chainName
+      ? createElement("h2", {}, `On ${chainName} alone: `, badge)
+      : createElement("h1", { class: "verdict" }, badge, " ", createCode(wallet)),
     createElement("p", {}, meaning),
     createElement("aside", {}, ...warnings),
     createElement("p", {}, createElement("b", {}, "Next step: "), nextStep),

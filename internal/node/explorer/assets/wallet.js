@@ -2,7 +2,8 @@
 /** @import { Policy } from "./catalog.js" */
 /** @import { Evaluation } from "./coverage.js" */
 import { callRegistry, fetchBlockTimes } from "./api.js";
-import { hasEventType } from "./catalog.js";
+import { activityNames, hasEventType } from "./catalog.js";
+import { fetchCombinedVerdict, fetchRequiredChains, renderCombinedVerdict } from "./chains.js";
 import { createCoverageChart } from "./chart.js";
 import { getOmittedEvent } from "./claim.js";
 import { renderClaimList, statusConditions } from "./claim-list.js";
@@ -17,23 +18,45 @@ import { renderCommands, renderVerdict } from "./verdict.js";
 export async function renderWallet(wallet) {
   if (!/^0x[\da-fA-F]{40}$/.test(wallet)) throw createKeyError(wallet);
   const requirements = parseRequirements();
-  const { policy, ...limits } = requirements;
   const nowTimestamp = Math.floor(Date.now() / 1000);
-  const [{ verdict }, { registry, seriesList, health }] = await Promise.all([
-    callRegistry("GetVerdict", {
-      wallet,
-      policy: {
-        builtin: policy.name,
-        minBond: limits.minBond,
-        firstHeight: limits.firstHeight,
-        minWindowMs: String(limits.minWindowMs),
-        maxAgeMs: String(limits.maxAgeMs),
-        nowTimestamp: String(nowTimestamp),
-      },
-      omitFullGapTerms: true,
-    }),
-    fetchHealth(),
-  ]);
+  const policy = {
+    builtin: requirements.policy.name,
+    minBond: requirements.minBond,
+    firstHeight: requirements.firstHeight,
+    minWindowMs: String(requirements.minWindowMs),
+    maxAgeMs: String(requirements.maxAgeMs),
+    nowTimestamp: String(nowTimestamp),
+  };
+  const chains = await fetchRequiredChains();
+  if (chains.length === 0) {
+    const [{ verdict }, state] = await Promise.all([
+      callRegistry("GetVerdict", { wallet, policy, omitFullGapTerms: true }),
+      fetchHealth(),
+    ]);
+    return renderOwnChain(verdict, state, requirements, nowTimestamp);
+  }
+  const combined = await fetchCombinedVerdict(wallet, chains, policy);
+  const ownPart = combined.parts[chains.findIndex(({ isOwn }) => isOwn)];
+  const summary = renderCombinedVerdict(combined, chains, !!activityNames[policy.builtin]);
+  if (!ownPart || ownPart.verdict.reason === "VERDICT_REASON_CHAIN_UNAVAILABLE") return [summary];
+  // An outage of this replica's chain must not hide the other chains' events.
+  const details = fetchHealth().then((state) =>
+    renderOwnChain(ownPart.verdict, state, requirements, nowTimestamp, ownPart.chain),
+  );
+  return [
+    summary,
+    ...(await details.catch((error) => [createNote(`The details of ${ownPart.chain} are unavailable: ${error.message}`)])),
+  ];
+}
+
+/**
+ * @param {Evaluation["verdict"]} verdict @param {Awaited<ReturnType<typeof fetchHealth>>} state
+ * @param {Evaluation["requirements"]} requirements @param {number} nowTimestamp
+ * @param {string} [chainName] Set if verdict is one part of a combined verdict.
+ */
+async function renderOwnChain(verdict, { registry, seriesList, health }, requirements, nowTimestamp, chainName) {
+  const { wallet } = verdict;
+  const { policy, ...limits } = requirements;
   const evaluation = { verdict, requirements, unfreezeEpoch: Number(seriesList.unfreezeEpoch) };
   const eventHeight = verdict.event?.position.height;
   const targetTimestamp = Math.max(0, nowTimestamp - Math.floor(limits.maxAgeMs / 1000));
@@ -50,7 +73,7 @@ export async function renderWallet(wallet) {
   const targetHeight = Number(foundHeight) > fromHeight && !verdict.event ? Number(foundHeight) : undefined;
   const warnings = verdict.event ? [] : renderBlockingLink(health);
   return [
-    renderVerdict(evaluation, { nowTimestamp, eventTimestamp: timestamps.get(eventHeight), proofLink, warnings }),
+    renderVerdict(evaluation, { nowTimestamp, eventTimestamp: timestamps.get(eventHeight), proofLink, warnings, chainName }),
     createSection(
       "Coverage",
       createNote("Every block needs a claim on this wallet, or a series, which claims blocks for all wallets."),
@@ -60,7 +83,7 @@ export async function renderWallet(wallet) {
         : "",
     ),
     claimList,
-    renderCommands(evaluation),
+    renderCommands(evaluation, chainName),
     renderPolicy(policy),
   ];
 }

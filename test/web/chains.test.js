@@ -1,0 +1,126 @@
+// A lender and a borrower of two chains. The wallets that cluster.js liquidates use contracts of Ethereum, so they are clean on Base.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  CombinedClient,
+  formatCombinedCertificate,
+  parseChains,
+  parseRequirements,
+  VerdictKind,
+  verifyCombinedCertificate,
+  waitUntilCovered,
+} from "@wuyan-lending/bcr";
+import { borrow, deployLoan, startEvm } from "bcr-contracts";
+import { parseEther } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { installWallet, servePage, submitClaim } from "./borrower-page.js";
+import { phoneViewport, startBrowser } from "./browser.js";
+import { onceLiquidatedWallet, startCluster } from "./cluster.js";
+import { makeWallet, waitForSection } from "./explorer-page.js";
+
+const cluster = await startCluster("--replicas=1", "--chain", "base", "--chain", "ethereum");
+const browser = await startBrowser();
+const chains = parseChains(readFileSync(cluster.genesisPath, "utf8"));
+const requirements = parseRequirements(cluster.runCommand("policy", "requirements"));
+const client = new CombinedClient(chains, requirements);
+const cleanWallet = makeWallet(1);
+const [baseUrl] = cluster.replicaUrls;
+
+before(
+  async ({ signal }) => {
+    for (const { name } of chains) cluster.runTextCommand("series", "add", "--chain", name, "--first-height=0");
+    while ((await client.getVerdict(cleanWallet)).kind !== VerdictKind.CLEAN) await sleep(200, null, { signal });
+  },
+  { timeout: 120_000 },
+);
+
+async function openWallet(context, wallet) {
+  const page = await browser.openPage(context, { viewport: phoneViewport });
+  await page.goto(`${baseUrl}/#/wallet/${wallet}`);
+  return page;
+}
+
+test("verdicts and outlines of a book name the chain of an event", async () => {
+  const wallets = [cleanWallet, onceLiquidatedWallet, makeWallet(2)];
+  for (const verdicts of [await client.getVerdicts(wallets), await client.getOutlines(wallets)]) {
+    assert.deepEqual(
+      verdicts.map(({ kind, chain }) => `${VerdictKind[kind]} ${chain}`),
+      ["CLEAN ", "EVENTS_FOUND ethereum", "CLEAN "],
+    );
+  }
+});
+
+test("one certificate verifies in TypeScript, the CLI and the contract, and not with only the clean chain's part", async () => {
+  const { client: evm, stop } = await startEvm();
+  after(stop);
+  const loan = await deployLoan(evm, cluster.runCommand("certificate", "requirements"));
+  const borrowWith = async (certificate, wallet) => {
+    await evm.setBalance({ address: wallet, value: parseEther("1") });
+    return borrow(evm, loan, JSON.parse(formatCombinedCertificate(certificate)), wallet);
+  };
+  const { certificate } = await waitUntilCovered(new Date(), () => client.certifyVerdict(cleanWallet));
+  await verifyCombinedCertificate(certificate, { chains, requirements, wallet: cleanWallet });
+  const path = join(cluster.dataDirectory, "loan.json");
+  writeFileSync(path, formatCombinedCertificate(certificate));
+  assert.match(cluster.runTextCommand("certificate", "verify", path, "--wallet", cleanWallet), /^CLEAN/);
+  await borrowWith(certificate, cleanWallet);
+
+  const refused = (await client.certifyVerdict(onceLiquidatedWallet)).certificate;
+  await assert.rejects(borrowWith(refused, onceLiquidatedWallet), /NotClean/);
+  refused.parts.pop();
+  await assert.rejects(borrowWith(refused, onceLiquidatedWallet), /WrongChains/);
+});
+
+test("the explorer of a clean chain shows another chain's event first", async (context) => {
+  const page = await openWallet(context, onceLiquidatedWallet);
+  await waitForSection(page, "All chains", /^EVENTS_FOUND.*baseCLEAN.*ethereumEVENTS_FOUND/);
+  await waitForSection(page, "Verdict", /^On base alone: CLEAN/);
+  assert.equal(await page.getByRole("heading", { level: 1 }).count(), 1);
+  await page.getByRole("link", { name: "ethereum" }).click();
+  await waitForSection(page, "Verdict", /^On ethereum alone: EVENTS_FOUND/);
+});
+
+test("the explorer keeps requiring a chain that a later response omits", async (context) => {
+  const page = await openWallet(context, onceLiquidatedWallet);
+  await waitForSection(page, "All chains", /^EVENTS_FOUND/);
+  await page.route("**/explorer/chains.json", async (route) =>
+    route.fulfill({ json: (await (await route.fetch()).json()).slice(0, 1) }),
+  );
+  await waitForSection(page, "All chains", /^EVENTS_FOUND.*This browser requires ethereum/);
+  await page.getByRole("button", { name: "Require only the listed chains" }).click();
+  await waitForSection(page, "Verdict", /^CLEAN/);
+});
+
+test("the borrower's page needs one address, shows every chain, and claims on the selected one", async (context) => {
+  const page = await browser.openPage(context, { viewport: phoneViewport });
+  const account = privateKeyToAccount(generatePrivateKey());
+  await installWallet(page.context(), account);
+  cluster.runCommand("account", "transfer", "--chain=ethereum", "--to", account.address, "--amount=9000000");
+  await page.goto(await servePage(context, { chainsUrl: `${baseUrl}/chains.json` }));
+  await page.getByRole("link", { name: "ethereum" }).click();
+  await page.getByText("ethereum (this page)").waitFor();
+  await submitClaim(page, { policy: "borrows", bond: "1000" });
+  await waitForSection(page, "Status", /Verdict on ethereum.*Claim \d+/s);
+  await page.locator("[name=policy]").selectOption("never-liquidated");
+  await waitForSection(page, "All chains", /All chains: CLEAN/);
+  await page.locator("[name=wallet]").fill(onceLiquidatedWallet);
+  await waitForSection(page, "All chains", /All chains: EVENTS FOUND.*base: CLEAN/s);
+});
+
+test("a silent chain is UNKNOWN in the explorer and to a follower", async (context) => {
+  const [changes, controller] = [[], new AbortController()];
+  const addChange = ({ kind, chain }) => changes.push(`${VerdictKind[kind]} ${chain}`);
+  const following = client.followVerdicts([cleanWallet], { signal: controller.signal, onChange: addChange });
+  context.after(() => {
+    controller.abort();
+    return following;
+  });
+  while (!changes.includes("CLEAN ")) await sleep(100, null, context);
+  cluster.pauseProcess("ethereum/replica-1");
+  context.after(() => cluster.resumeProcess("ethereum/replica-1"));
+  await waitForSection(await openWallet(context, cleanWallet), "All chains", /^UNKNOWN.*because of the chain ethereum/);
+  while (changes.at(-1) !== "UNKNOWN ethereum") await sleep(100, null, context);
+});
