@@ -101,3 +101,26 @@ func TestGatewayStopsInAnotherRegistryEpoch(t *testing.T) {
 	require.False(t, cache.followStatus(&sealingpb.ReplicaStatus{RegistryEpoch: 1}, &sealingpb.ReplicaStatus{RegistryEpoch: 2}))
 	require.ErrorContains(t, failure, "registry epoch changed")
 }
+
+// countingReplicas counts the polls of each of five idle replicas.
+type countingReplicas struct{ pollCounts [5]atomic.Int64 }
+
+func (*countingReplicas) SetPeers(map[uint64]string) {}
+
+func (c *countingReplicas) Call(_ context.Context, to uint64, _ lanes.Lane, _ string, _ []byte) ([]byte, error) {
+	c.pollCounts[to-1].Add(1)
+	return proto.Marshal(&sealingpb.ReplicaStatus{CommitIndex: 1, PeerAddresses: map[uint64]string{1: "a", 2: "b", 3: "c", 4: "d", 5: "e"}})
+}
+
+func TestReadyReplicasTakeTurnsToAnswerPolls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 10
+		fake := new(countingReplicas)
+		replicas := newReplicaSet(fake, func(_, _ *sealingpb.ReplicaStatus) bool { return true }, nil)
+		go replicas.pollReplicas(t.Context(), map[uint64]string{1: "a"})
+		time.Sleep(roundCount*time.Duration(len(fake.pollCounts))*statusInterval + statusInterval/2)
+		for i := range fake.pollCounts {
+			require.EqualValues(t, 1+roundCount, fake.pollCounts[i].Load())
+		}
+	})
+}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// statusInterval is how much later than a replica the gateway sees a checkpoint.
+	// statusInterval is how much later than a replica the gateway sees a checkpoint. The ready replicas take turns to answer.
 	statusInterval = 50 * time.Millisecond
 	// statusTimeout is the silence after which a replica's batches go to another one.
 	statusTimeout = time.Second
@@ -42,6 +42,8 @@ type replicaSet struct {
 	transport    peerTransport
 	followStatus func(previous, next *sealingpb.ReplicaStatus) (isAccepted bool)
 	pollers      sync.WaitGroup
+	// The pollers wake up together, at multiples of statusInterval after startTime.
+	startTime time.Time
 
 	mutex sync.Mutex
 	// latest is the status with the highest commit index, or nil.
@@ -58,14 +60,15 @@ type upstream struct {
 	id uint64
 	// reachableCtx ends when the replica fails to answer a poll.
 	reachableCtx context.Context
-	// candidateCount counts those in flight. replicaSet.mutex guards it.
+	// candidateCount counts those in flight, and answerTime is the end of the last batch. replicaSet.mutex guards them.
 	candidateCount int
+	answerTime     time.Time
 }
 
 func newReplicaSet(endpoint peerTransport, followStatus func(previous, next *sealingpb.ReplicaStatus) bool, metrics prometheus.Registerer) *replicaSet {
 	set := &replicaSet{
 		transport: endpoint, followStatus: followStatus, stopPollers: map[uint64]context.CancelFunc{}, ready: map[*upstream]struct{}{},
-		lastFailure: apierror.New(apierror.Recovering, "the gateway is starting"),
+		startTime: time.Now(), lastFailure: apierror.New(apierror.Recovering, "the gateway is starting"),
 	}
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "bcr_gateway_ready_replicas", Help: "Replicas that accept this gateway's claims."}, func() float64 {
 		set.mutex.Lock()
@@ -143,13 +146,33 @@ func (s *replicaSet) pollWhileReachable(ctx, memberCtx context.Context, id uint6
 	reachableCtx, cancel := context.WithCancel(memberCtx)
 	defer cancel()
 	target := &upstream{id: id, reachableCtx: reachableCtx}
-	for ; memberCtx.Err() == nil; _ = wait.Sleep(memberCtx, statusInterval) {
+	for ; memberCtx.Err() == nil; _ = wait.Sleep(memberCtx, statusInterval-time.Since(s.startTime)%statusInterval) {
+		if !s.isPollDue(target) {
+			continue
+		}
 		status, err := s.fetchStatus(memberCtx, id)
 		if s.recordStatus(ctx, target, status, err); err != nil && apierror.ReasonOf(err) == 0 {
 			return
 		}
 	}
 	s.recordStatus(ctx, target, nil, memberCtx.Err())
+}
+
+// isPollDue selects one ready replica in each statusInterval, and also each one that is not ready or may have become silent.
+func (s *replicaSet) isPollDue(target *upstream) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isReady := s.ready[target]
+	if !isReady || target.candidateCount > 0 && time.Since(target.answerTime) > statusInterval {
+		return true
+	}
+	rank := 0
+	for other := range s.ready {
+		if other.id < target.id {
+			rank++
+		}
+	}
+	return int(time.Since(s.startTime)/statusInterval)%len(s.ready) == rank
 }
 
 func (s *replicaSet) fetchStatus(ctx context.Context, id uint64) (*sealingpb.ReplicaStatus, error) {
@@ -207,7 +230,7 @@ func (s *replicaSet) sendCandidates(lane lanes.Lane, candidates []*sealing.Candi
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		target.candidateCount -= len(candidates)
+		target.candidateCount, target.answerTime = target.candidateCount-len(candidates), time.Now()
 	}()
 	attemptCounts[target.id]++
 	request, err := sealing.EncodeCandidates(registryEpoch, candidates)
