@@ -89,9 +89,16 @@ type cache struct {
 	uncached []atomic.Uint32
 }
 
-func newCache(maxSlotCount int) *cache {
-	return &cache{slots: make([]cacheSlot, min(minCacheSlotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
+// newCache returns an empty cache that need not grow for expectedRowCount rows.
+func newCache(expectedRowCount, maxSlotCount int) *cache {
+	slotCount := minCacheSlotCount
+	for isOverloaded(expectedRowCount, slotCount) {
+		slotCount *= 2
+	}
+	return &cache{slots: make([]cacheSlot, min(slotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
 }
+
+func isOverloaded(rowCount, slotCount int) bool { return rowCount > slotCount/8*5 }
 
 func (c *cache) getSlot(index uint64) *cacheSlot { return &c.slots[index&uint64(len(c.slots)-1)] }
 
@@ -125,7 +132,7 @@ func (c *cache) findRow(hash uint64, address common.Address, endOrdinal uint32) 
 // putRow stores the row of address after the delta with ordinal. It returns c, or the larger cache that replaces it. Readers can
 // continue with c, because it stays right for their ordinals.
 func (c *cache) putRow(address common.Address, row Row, ordinal uint32) *cache {
-	if c.rowCount > len(c.slots)/8*5 && len(c.slots) < c.maxSlotCount {
+	if isOverloaded(c.rowCount, len(c.slots)) && len(c.slots) < c.maxSlotCount {
 		c = c.buildLargerCache()
 	}
 	c.insertRow(address, row, ordinal)
@@ -167,21 +174,4 @@ func (c *cache) insertRow(address common.Address, row Row, ordinal uint32) {
 	}
 	c.markUncached(hashAddress(victim.loadAddress()))
 	victim.storeRow(key, row, ordinal)
-}
-
-// loadCache reads at most as many rows as the cache has slots, so its time does not grow with the table.
-func loadCache(config Config) (*cache, error) {
-	loaded, remainingCount := newCache(config.MaxCacheSlotCount), config.MaxCacheSlotCount
-	err := scanPrefix(config.Database, BasePrefix, func(key, value []byte) (bool, error) {
-		if remainingCount--; remainingCount < 0 {
-			for i := range loaded.uncached {
-				loaded.uncached[i].Store(math.MaxUint32)
-			}
-			return false, nil
-		}
-		address, row, err := decodeBasePair(key, value)
-		loaded = loaded.putRow(address, row, loadedOrdinal)
-		return true, err
-	})
-	return loaded, err
 }

@@ -110,7 +110,11 @@ func (v *Version) ScanRows(base Base, visit func(key, value []byte) error) error
 
 // scanPrefix calls visit for each key that begins with prefix, until it returns false or an error.
 func scanPrefix(base Base, prefix byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := base.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	return scanRange(base, []byte{prefix}, []byte{prefix + 1}, visit)
+}
+
+func scanRange(base Base, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := base.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}

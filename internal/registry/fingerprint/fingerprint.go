@@ -3,6 +3,7 @@ package fingerprint
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 )
 
@@ -36,18 +38,25 @@ type Balance struct {
 }
 
 // SortBalances returns balances in ascending order of the accounts.
+// It runs at each start, so it distributes the accounts by their first byte, and sorts on all cores.
 func SortBalances(balances map[common.Address]uint64) []Balance {
-	sorted := make([]Balance, 0, len(balances))
-	for account, amount := range balances {
-		sorted = append(sorted, Balance{account, amount})
+	var buckets [256][]Balance
+	for index := range buckets {
+		buckets[index] = make([]Balance, 0, len(balances)/len(buckets)*9/8)
 	}
-	slices.SortFunc(sorted, func(left, right Balance) int {
-		if order := cmp.Compare(keyspace.ReadNumber(left.Account[:], 0), keyspace.ReadNumber(right.Account[:], 0)); order != 0 {
-			return order
-		}
-		return left.Account.Cmp(right.Account)
+	for account, amount := range balances {
+		buckets[account[0]] = append(buckets[account[0]], Balance{account, amount})
+	}
+	_ = parallel.ForEach(context.Background(), len(buckets), func(index int) error { // Neither can fail.
+		slices.SortFunc(buckets[index], func(left, right Balance) int {
+			if order := cmp.Compare(keyspace.ReadNumber(left.Account[:], 0), keyspace.ReadNumber(right.Account[:], 0)); order != 0 {
+				return order
+			}
+			return left.Account.Cmp(right.Account)
+		})
+		return nil
 	})
-	return sorted
+	return slices.Concat(buckets[:]...)
 }
 
 func formatChainField(chainID uint64) Fingerprint {
