@@ -42,6 +42,10 @@ Copies of packs also wait while the apply backlog exceeds half of the lag at whi
 | Step, with 2M accounts | Before | After |
 |---|---|---|
 | Parsing `genesis.json` | 3.0 s | 0.9 s |
+| Opening the state, on 4 cores of a machine under a load of 60; three alternating runs | 4.5, 3.9, 3.3 s | 2.7, 1.6, 1.1 s |
 
 `encoding/json` scans the file twice, and decodes each key by reflection. The balances now have a parser for the layout that `bcr` writes, and any other layout takes the old path.
 I expected a gain of ten times, but two thirds of the remainder are the cache misses of the map.
+
+Of the state's 3.4 s in a profile, 2.7 were the address table's cache, which doubled 14 times and took each cache miss and page fault on one core. Its rows are now counted first, and
+then inserted by all cores. The other 0.7 s sorted the genesis balances for the fingerprint, which all cores do now. The two were not timed separately.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/progress"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 )
 
@@ -45,7 +46,7 @@ func (v *View) HashState(ctx context.Context) (common.Hash, error) {
 	var pair []byte
 	reportProgress := progress.GetListener(ctx)
 	// keyspace.AppliedTable is left out: at a pin, it depends on how the entries were batched.
-	err := v.scanState(keyspace.AppliedTable.MakeUpperBound(), func(key, value []byte) error {
+	err := v.scanState(keyspace.AppliedTable.MakeUpperBound(), claimlog.Extents{}, func(key, value []byte) error {
 		pair = protowire.AppendBytes(protowire.AppendBytes(pair[:0], key), value)
 		digest.Write(pair)
 		reportProgress()

@@ -23,26 +23,20 @@ import (
 
 const targetTableBytes = 64 << 20
 
-// WriteSnapshot writes the newest state to writer.
-func (s *Store) WriteSnapshot(writer io.Writer) error {
-	view, err := s.acquireLatest()
-	if err != nil {
-		return err
-	}
-	defer view.Release()
-	return view.WriteSnapshot(writer)
-}
+// WriteSnapshot writes all of the newest state to writer.
+func (s *Store) WriteSnapshot(writer io.Writer) error { return s.WriteSnapshotFrom(writer, nil) }
 
 // GetApplied returns the log position that v reflects.
 func (v *View) GetApplied() statemachine.Applied { return v.applied }
 
 // WriteSnapshot writes v to writer in the form that Store.RestoreSnapshot reads.
 func (v *View) WriteSnapshot(writer io.Writer) error {
-	return snapshotstream.Write(writer, statedir.FormatVersion, func(visit snapshotstream.Visitor) error { return v.scanState(nil, visit) })
+	return snapshotstream.Write(writer, statedir.FormatVersion, func(visit snapshotstream.Visitor) error { return v.scanState(nil, claimlog.Extents{}, visit) })
 }
 
 // scanState visits each replicated pair from lower on, in key order, wherever it is stored. lower precedes keyspace.AddressTable.
-func (v *View) scanState(lower []byte, visit snapshotstream.Visitor) error {
+// It skips the logged values through the ends of omitted.
+func (v *View) scanState(lower []byte, omitted claimlog.Extents, visit snapshotstream.Visitor) error {
 	// An error of visit must not fail the database. A long scan must end if that has failed, because Store.Reopen waits for its view.
 	var visitErr error
 	visitChecked := func(key, value []byte) error {
@@ -65,7 +59,7 @@ func (v *View) scanState(lower []byte, visit snapshotstream.Visitor) error {
 			err = scanPebbleBefore(logged)
 		}
 		if key := logged.MakeKey(0); err == nil {
-			err = v.database.claims.ScanValues(&v.extents, claimlog.Kind(kind), 1, func(number uint64, value []byte) error {
+			err = v.database.claims.ScanValues(&v.extents, claimlog.Kind(kind), omitted[kind].Last+1, func(number uint64, value []byte) error {
 				return visitChecked(keyspace.AppendNumbers(key[:1], number), value)
 			})
 		}
@@ -90,7 +84,12 @@ func (s *Store) RestoreSnapshot(reader io.Reader) error {
 		if formatVersion < statedir.FormatVersion {
 			return s.fillFromEarlierFormat(db, scan)
 		}
-		return fillDatabase(db, scan)
+		builder := stateBuilder{database: db}
+		if previous, err := s.acquireLatest(); err == nil {
+			defer previous.Release()
+			builder.previous = previous
+		}
+		return builder.fillDatabase(scan)
 	})
 	if err != nil {
 		return fmt.Errorf("restore snapshot: %w", err)
@@ -101,17 +100,17 @@ func (s *Store) RestoreSnapshot(reader io.Reader) error {
 	return nil
 }
 
-// fillDatabase durably writes the pairs that scan visits into the empty db, and opens its address table.
-func fillDatabase(db *database, scan func(snapshotstream.Visitor) error) error {
-	builder := stateBuilder{database: db}
-	err := scan(builder.addPair)
+// fillDatabase durably writes the pairs that scan visits into the empty database, and opens its address table.
+func (b *stateBuilder) fillDatabase(scan func(snapshotstream.Visitor) error) error {
+	err := scan(b.addPair)
 	if err == nil {
-		err = builder.finishLogs()
+		err = b.finishLogs()
 	}
-	if err := errors.Join(err, builder.finishTable()); err != nil {
+	if err := errors.Join(err, b.finishTable()); err != nil {
 		return err
 	}
-	err = db.pebble.Ingest(context.Background(), builder.paths)
+	db := b.database
+	err = db.pebble.Ingest(context.Background(), b.paths)
 	if err := cmp.Or(db.CheckHealth(), err); err != nil {
 		return err
 	}
@@ -122,6 +121,8 @@ func fillDatabase(db *database, scan func(snapshotstream.Visitor) error) error {
 // each log ascend, and so do all the others.
 type stateBuilder struct {
 	database *database
+	// previous is the state that the snapshot replaces, or nil.
+	previous *View
 	paths    []string
 	// writer is nil between tables.
 	writer     *sstable.Writer
@@ -135,6 +136,9 @@ type stateBuilder struct {
 func (b *stateBuilder) addPair(key, value []byte) error {
 	if kind := slices.Index(keyspace.LoggedTables[:], keyspace.Table(key[0])); kind >= 0 {
 		return b.addLoggedPair(claimlog.Kind(kind), key, value)
+	}
+	if b.lastKey == nil && keyspace.Table(key[0]) == keyspace.ExtentsTable && b.extents == (claimlog.Extents{}) {
+		return b.adoptBase(value)
 	}
 	if bytes.Compare(key, b.lastKey) <= 0 || keyspace.Table(key[0]) >= keyspace.FirstLocalTable {
 		return fmt.Errorf("key %x does not follow key %x, or is in no table", key, b.lastKey)

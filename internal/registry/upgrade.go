@@ -76,7 +76,7 @@ func (s *Store) openWithoutFingerprint() error {
 
 // fillFromEarlierFormat is fillDatabase for the pairs of an earlier format version.
 func (s *Store) fillFromEarlierFormat(db *database, scan func(snapshotstream.Visitor) error) error {
-	if err := fillDatabase(db, func(add snapshotstream.Visitor) error { return scan(migration.ConvertPairs(add)) }); err != nil {
+	if err := (&stateBuilder{database: db}).fillDatabase(func(add snapshotstream.Visitor) error { return scan(migration.ConvertPairs(add)) }); err != nil {
 		return err
 	}
 	loaded, err := loadState(db, s.config.Genesis)

@@ -123,11 +123,12 @@ func (e *environment) OpenSnapshot(source, minIndex uint64) (core.Snapshot, erro
 	if err := e.snapshotAttempts.Wait(e.jobContext); err != nil {
 		return nil, err
 	}
+	base := e.replica.config.StateMachine.DescribeBase()
 	stream, err := e.transport.OpenStream(e.jobContext, source, snapshotMethod)
 	if err != nil {
 		return nil, err
 	}
-	download, err := e.snapshots.StartDownload(e.jobContext, stream, minIndex)
+	download, err := e.snapshots.StartDownload(e.jobContext, stream, minIndex, base)
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}

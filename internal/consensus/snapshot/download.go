@@ -90,7 +90,7 @@ func (d *Download) checkRemainingSpace() error {
 	return d.receiver.checkSpace(d.offer.GetStateBytes(), d.initialAvailableBytes)
 }
 
-// Read returns the bytes that the source's WriteSnapshot wrote.
+// Read returns the bytes that the source's WriteSnapshotFrom wrote.
 func (d *Download) Read(buffer []byte) (int, error) { return d.state.Read(buffer) }
 
 // ReadLog ends the reading of the state. It returns the oldest received entries, or nil if none is left.

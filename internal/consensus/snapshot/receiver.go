@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
@@ -46,8 +47,8 @@ func NewReceiver(fs vfs.FS, parentDirectory string) (*Receiver, error) {
 }
 
 // StartDownload accepts the snapshot that Serve offers on stream, if its applied index is at least minIndex and it
-// fits on the disk. Unless it fails, the Download closes stream, which must also end with ctx.
-func (r *Receiver) StartDownload(ctx context.Context, stream io.ReadWriteCloser, minIndex uint64) (*Download, error) {
+// fits on the disk. base is the state's DescribeBase. Unless it fails, the Download closes stream, which must also end with ctx.
+func (r *Receiver) StartDownload(ctx context.Context, stream io.ReadWriteCloser, minIndex uint64, base []byte) (*Download, error) {
 	reader, offer := bufio.NewReader(stream), &pb.SnapshotOffer{}
 	if err := protodelim.UnmarshalFrom(reader, offer); err != nil {
 		return nil, fmt.Errorf("read the snapshot offer: %w", err)
@@ -68,7 +69,7 @@ func (r *Receiver) StartDownload(ctx context.Context, stream io.ReadWriteCloser,
 	if err := r.checkSpace(offer.GetStateBytes(), usage.AvailBytes); err != nil {
 		return nil, err
 	}
-	if _, err := stream.Write([]byte{1}); err != nil {
+	if _, err := protodelim.MarshalTo(stream, wrapperspb.Bytes(base)); err != nil {
 		return nil, err
 	}
 	download := &Download{

@@ -4,7 +4,7 @@
 // size therefore needs no retained log at the source, and converges whenever the link is faster than the writes. The
 // alternatives are in journal/log-retention.md.
 //
-// The source sends a SnapshotOffer, the receiver accepts it with one byte or closes the stream, and the source sends
+// The source sends a SnapshotOffer, the receiver accepts it with its state's base as a BytesValue or closes the stream, and the source sends
 // SnapshotChunk messages until the receiver closes the stream. Each message has a varint length prefix.
 package snapshot
 
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
@@ -38,12 +39,13 @@ func Serve(ctx context.Context, stream io.ReadWriter, machine statemachine.State
 	if _, err := protodelim.MarshalTo(stream, offer); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(stream, make([]byte, 1)); err != nil {
+	base := new(wrapperspb.BytesValue)
+	if protodelim.UnmarshalFrom(bufio.NewReader(stream), base) != nil {
 		return nil // The receiver declined, and reports why.
 	}
 	sender := &sender{stream: stream, readLog: readLog, sentIndex: offer.GetAppliedIndex()}
 	writer := bufio.NewWriterSize(sender, stateChunkBytes)
-	if err := machine.WriteSnapshot(writer); err != nil {
+	if err := machine.WriteSnapshotFrom(writer, base.GetValue()); err != nil {
 		return err
 	}
 	if err := writer.Flush(); err != nil {

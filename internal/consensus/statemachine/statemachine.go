@@ -60,8 +60,11 @@ type StateMachine interface {
 	Sync() error
 	// GetSizeBytes estimates the disk space that RestoreSnapshot needs for a snapshot of the current state.
 	GetSizeBytes() uint64
-	// WriteSnapshot writes a consistent, checksummed and self-delimiting copy of the state and its Applied value.
-	WriteSnapshot(writer io.Writer) error
+	// DescribeBase identifies the data that the next RestoreSnapshot can keep, unless an Apply precedes it. It may return nil.
+	DescribeBase() []byte
+	// WriteSnapshotFrom writes a consistent, checksummed and self-delimiting copy of the state and its Applied value. It may omit
+	// what base, the DescribeBase of the receiver, has in common with it.
+	WriteSnapshotFrom(writer io.Writer, base []byte) error
 	// RestoreSnapshot atomically and durably replaces the state. After an error the state is unchanged.
 	RestoreSnapshot(reader io.Reader) error
 	// Reopen makes the state usable after Apply failed. The state may revert to any earlier one.

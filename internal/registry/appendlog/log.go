@@ -221,6 +221,14 @@ func (l *Log) Sync() error {
 	return errors.Join(l.values.syncFile(), l.offsets.syncFile())
 }
 
+// LinkFiles puts a durable copy of the log into directory, which the caller syncs. It shares the full segments. No Append may be concurrent.
+func (l *Log) LinkFiles(directory string) error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(l.values.file.linkSegments(directory, l.values.getSize()), l.offsets.file.linkSegments(directory, l.offsets.getSize()))
+}
+
 // GetSizeBytes returns the size of both files.
 func (l *Log) GetSizeBytes() uint64 { return uint64(l.values.getSize() + l.offsets.getSize()) }
 

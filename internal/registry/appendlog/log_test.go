@@ -1,6 +1,8 @@
 package appendlog_test
 
 import (
+	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -86,5 +88,39 @@ func TestEveryFlippedByteIsReportedAsCorruption(t *testing.T) {
 			_, err = file.WriteAt(content, 0)
 			require.NoError(t, err)
 		}
+	}
+}
+
+func TestLinkedLogIsDurableAndIndependent(t *testing.T) {
+	const valueBytes = 1000
+	for _, valueCount := range []int{0, 5, 30, 31} {
+		fs := vfs.NewCrashableMem()
+		openLog := func(path string, valueCount int) *appendlog.Log {
+			config := newConfig(fs, valueCount)
+			config.Path, config.SegmentBytes = path, 10*valueBytes
+			log, err := appendlog.Open(config)
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, log.Close()) })
+			return log
+		}
+		appendValues := func(log *appendlog.Log, startIndex, endIndex int, content byte) {
+			for index := startIndex; index < endIndex; index++ {
+				require.NoError(t, log.Append(baseSequence+1+uint64(index), bytes.Repeat([]byte{content}, valueBytes)))
+			}
+		}
+		original := openLog("/log", 0)
+		appendValues(original, 0, valueCount, 1)
+		require.NoError(t, fs.MkdirAll("/linked", 0o700))
+		require.NoError(t, original.LinkFiles("/linked"))
+		linked := openLog("/linked/log", valueCount)
+		appendValues(linked, valueCount, 50, 1)
+		require.NoError(t, linked.Sync())
+		appendValues(original, valueCount, 50, 2)
+		require.NoError(t, errors.Join(original.Sync(), filesystem.SyncDirectory(fs.OpenDir, "/linked"), filesystem.SyncDirectory(fs.OpenDir, "/")))
+
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		values, err := openLog("/linked/log", 50).ReadValues(baseSequence+1, 50)
+		require.NoError(t, err)
+		require.Equal(t, bytes.Repeat([]byte{1}, 50*valueBytes), bytes.Join(values, nil))
 	}
 }

@@ -49,9 +49,9 @@ func (f *segmentedFile) openSegments(config Config, extension string) error {
 	}
 }
 
-func (f *segmentedFile) formatNextPath() string {
-	return fmt.Sprintf("%s.%d", f.path, len(f.listSegments()))
-}
+func (f *segmentedFile) formatPath(index int) string { return fmt.Sprintf("%s.%d", f.path, index) }
+
+func (f *segmentedFile) formatNextPath() string { return f.formatPath(len(f.listSegments())) }
 
 func (f *segmentedFile) openNextSegment() error {
 	segment, err := f.fs.OpenReadWrite(f.formatNextPath(), vfs.WriteCategoryUnspecified)
@@ -94,6 +94,19 @@ func (f *segmentedFile) takeUnsyncedSegments() []vfs.File {
 	unsynced := f.listSegments()[f.firstUnsyncedIndex:]
 	f.firstUnsyncedIndex += len(unsynced)
 	return unsynced
+}
+
+// linkSegments gives directory the first size bytes. It copies a partial segment, because both directories may append to it.
+func (f *segmentedFile) linkSegments(directory string, size int64) (err error) {
+	for index := 0; size > 0 && err == nil; index, size = index+1, size-f.segmentBytes {
+		source := f.formatPath(index)
+		if target := f.fs.PathJoin(directory, f.fs.PathBase(source)); size >= f.segmentBytes {
+			err = vfs.LinkOrCopy(f.fs, source, target)
+		} else {
+			err = vfs.LimitedCopy(f.fs, source, target, size)
+		}
+	}
+	return err
 }
 
 func (f *segmentedFile) closeSegments() (err error) {

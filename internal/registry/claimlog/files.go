@@ -149,6 +149,17 @@ func (f *Files) Sync() (err error) {
 	return err
 }
 
+// LinkFiles makes directory share the files that no longer change, and gives it copies of the others. Open can then continue there,
+// with the present extents. No append may be concurrent.
+func (f *Files) LinkFiles(directory string) error {
+	for _, log := range f.logs {
+		if err := log.LinkFiles(directory); err != nil {
+			return err
+		}
+	}
+	return f.Index.LinkRuns(directory)
+}
+
 // GetSizeBytes returns the size of all files.
 func (f *Files) GetSizeBytes() uint64 {
 	size := f.Index.GetSizeBytes()

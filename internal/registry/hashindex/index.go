@@ -318,6 +318,18 @@ func (x *Index) VerifyFiles(ctx context.Context) error {
 	return nil
 }
 
+// LinkRuns makes directory, which the caller syncs, share the runs.
+func (x *Index) LinkRuns(directory string) error {
+	x.runsMutex.RLock()
+	defer x.runsMutex.RUnlock()
+	for _, next := range x.runs {
+		if err := vfs.LinkOrCopy(x.config.FS, x.config.FS.PathJoin(x.config.Directory, next.formatName()), x.config.FS.PathJoin(directory, next.formatName())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // GetSizeBytes returns the size of the runs. A merge needs up to as much again.
 func (x *Index) GetSizeBytes() (size uint64) {
 	for _, next := range x.listRuns() {

@@ -127,7 +127,7 @@ func (p *process) OpenSnapshot(sourceID, minIndex uint64) (core.Snapshot, error)
 		return nil, errors.New("the source has no snapshot to offer")
 	}
 	snapshot := &snapshotStream{source: source, receiver: p.host, receivedIndex: uint64(source.status.AppliedIndex)}
-	err := source.store.WriteSnapshot(snapshot)
+	err := source.store.WriteSnapshotFrom(snapshot, p.store.DescribeBase())
 	if c.drawChance(5*c.lossProbability) || p.host.truncatesSnapshots {
 		snapshot.Truncate(snapshot.Len() / 2)
 	}

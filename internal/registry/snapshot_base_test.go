@@ -1,0 +1,115 @@
+package registry_test
+
+import (
+	"bytes"
+	"fmt"
+	"path"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+)
+
+func newSourceLog(t *testing.T, seed uint64, rulesVersion uint32, stepCount int) *registrytest.RandomLog {
+	source := registrytest.NewRandomLog(t, seed, rulesVersion, useSmallCache)
+	source.ApplySteps(stepCount)
+	return source
+}
+
+func followLog(t *testing.T, source *registrytest.RandomLog, edits ...func(*registry.Config)) *registrytest.Registry {
+	receiver := registrytest.New(t, append(edits, registrytest.FundRandomWallets, useSmallCache)...)
+	receiver.RulesVersion = source.RulesVersion
+	receiver.ReplayEntries(source.Log)
+	return receiver
+}
+
+func writeSnapshotFor(t *testing.T, source, receiver *registrytest.Registry) []byte {
+	var snapshot bytes.Buffer
+	require.NoError(t, source.Store.WriteSnapshotFrom(&snapshot, receiver.Store.DescribeBase()))
+	return snapshot.Bytes()
+}
+
+func TestSnapshotOmitsTheClaimsOfItsReceiver(t *testing.T) {
+	for _, rulesVersion := range []uint32{4, statemachine.RulesVersion} {
+		t.Run(fmt.Sprint(rulesVersion), func(t *testing.T) {
+			t.Parallel()
+			source := newSourceLog(t, 1, rulesVersion, 1500)
+			// The extents of a state from a snapshot differ from those of a replay.
+			replayed, restored := followLog(t, source), registrytest.New(t, registrytest.FundRandomWallets, useSmallCache)
+			require.NoError(t, restored.Store.RestoreSnapshot(bytes.NewReader(writeSnapshot(t, source.Registry))))
+			for _, stepCount := range []int{0, 100, 1} {
+				source.ApplySteps(stepCount)
+				for _, receiver := range []*registrytest.Registry{replayed, restored} {
+					for _, sender := range []*registrytest.Registry{source.Registry, replayed} {
+						snapshot := writeSnapshotFor(t, sender, receiver)
+						require.Less(t, len(snapshot), len(writeSnapshot(t, sender))*3/4)
+						require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(snapshot)))
+						require.Equal(t, hashState(t, source.Registry), hashState(t, receiver))
+					}
+				}
+			}
+			appliedCount := len(source.Log)
+			source.ApplySteps(200)
+			replayed.ReplayEntries(source.Log[appliedCount:])
+			replayed.Restart(func() {})
+			require.Equal(t, hashState(t, source.Registry), hashState(t, replayed))
+			require.Equal(t, source.DigestReads(source.Registry), source.DigestReads(replayed))
+		})
+	}
+}
+
+func TestSnapshotForAnotherHistoryIsWhole(t *testing.T) {
+	source := newSourceLog(t, 1, statemachine.RulesVersion, 300)
+	forked, ahead := newSourceLog(t, 1, statemachine.RulesVersion, 100), newSourceLog(t, 1, statemachine.RulesVersion, 400)
+	forked.Tick(0)
+	forked.ApplySteps(100)
+	for _, receiver := range []*registrytest.RandomLog{forked, ahead, newSourceLog(t, 2, statemachine.RulesVersion, 100)} {
+		require.Equal(t, writeSnapshot(t, source.Registry), writeSnapshotFor(t, source.Registry, receiver.Registry))
+	}
+}
+
+func TestSnapshotIsRefusedByAnotherStateThanItsBase(t *testing.T) {
+	source := newSourceLog(t, 1, statemachine.RulesVersion, 100)
+	base := followLog(t, source)
+	source.ApplySteps(50)
+	snapshot := writeSnapshotFor(t, source.Registry, base)
+	for _, receiver := range []*registrytest.Registry{followLog(t, source), registrytest.New(t)} {
+		expected := hashState(t, receiver)
+		require.ErrorContains(t, receiver.Store.RestoreSnapshot(bytes.NewReader(snapshot)), "not its base")
+		require.Equal(t, expected, hashState(t, receiver))
+	}
+}
+
+func TestSnapshotIsWholeAfterItsBaseProvedDamaged(t *testing.T) {
+	source := newSourceLog(t, 1, statemachine.RulesVersion, 100)
+	receiver := followLog(t, source)
+	require.NoError(t, receiver.Store.Sync())
+	require.NoError(t, receiver.Config.FS.Remove(path.Join(receiver.Config.Directory, "generation-1-format-5", "claims.values.0")))
+	source.ApplySteps(50)
+	require.Error(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source.Registry, receiver))))
+	require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source.Registry, receiver))))
+	require.Equal(t, hashState(t, source.Registry), hashState(t, receiver))
+}
+
+func TestPowerLossDuringASnapshotWithABaseLeavesEitherState(t *testing.T) {
+	source, fs := newSourceLog(t, 1, statemachine.RulesVersion, 600), vfs.NewCrashableMem()
+	receiver := followLog(t, source, func(config *registry.Config) { config.FS = fs })
+	var stopRecording func() []vfs.FS
+	receiver.Restart(func() { receiver.Config.FS, stopRecording = recordPowerLosses(fs, 1, 1) })
+	oldHash := hashState(t, receiver)
+	source.ApplySteps(100)
+	require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source.Registry, receiver))))
+	lastCrash, newHash := fs.CrashClone(vfs.CrashCloneCfg{}), hashState(t, source.Registry)
+	for _, crashed := range stopRecording() {
+		receiver.Restart(func() { receiver.Config.FS = crashed })
+		require.Contains(t, []common.Hash{oldHash, newHash}, hashState(t, receiver))
+	}
+	receiver.Restart(func() { receiver.Config.FS = lastCrash })
+	require.Equal(t, source.DigestReads(source.Registry), source.DigestReads(receiver))
+	requireIndexedClaims(t, receiver.View())
+}
