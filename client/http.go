@@ -81,16 +81,18 @@ func newHTTPClient(caCertificate string, dial dialFunc, maxConnections int) (*ht
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
-	return &http.Client{Transport: &http.Transport{
+	secure := &tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}
+	return &http.Client{Transport: joiningTransport{&http.Transport{
 		DialContext:            closeIfUnused(dial),
-		DialTLSContext:         closeIfUnused((&tlsDialer{dialSocket: dial, loadRoots: loadRoots, sessions: tls.NewLRUClientSessionCache(0)}).dialConnection),
+		DialTLSContext:         joinPackets(closeIfUnused(secure.dialConnection)),
 		MaxConnsPerHost:        maxConnections,
 		MaxIdleConnsPerHost:    maxConnections,
 		IdleConnTimeout:        idleConnectionTimeout,
 		ExpectContinueTimeout:  expectContinueTimeout,
 		MaxResponseHeaderBytes: maxResponseHeaderBytes,
 		DisableCompression:     true,
-	}}, nil
+		WriteBufferSize:        writeBufferBytes,
+	}}}, nil
 }
 
 // tlsDialer resumes sessions, and bounds the concurrent handshakes with each address.
@@ -123,7 +125,7 @@ func (d *tlsDialer) dialConnection(ctx context.Context, network, address string)
 		return nil, err
 	}
 	host, _, _ := net.SplitHostPort(address) // The dial has validated it.
-	connection := tls.Client(socket, &tls.Config{ServerName: host, RootCAs: roots, ClientSessionCache: d.sessions})
+	connection := tls.Client(socket, &tls.Config{ServerName: host, RootCAs: roots, ClientSessionCache: d.sessions, DynamicRecordSizingDisabled: true})
 	if err := connection.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err

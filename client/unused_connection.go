@@ -30,3 +30,6 @@ func (c *expiringConnection) Write(data []byte) (int, error) {
 	c.expiry.Stop()
 	return c.Conn.Write(data)
 }
+
+// NetConn returns the wrapped connection.
+func (c *expiringConnection) NetConn() net.Conn { return c.Conn }

@@ -13,8 +13,12 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/cork"
 	"github.com/wuyan-lending/bcr/internal/base/upload"
 )
+
+// net/http sends a response of up to bufferedBytes, and its headers, with one write.
+const bufferedBytes = 3 * kib
 
 var (
 	errFull    = apierror.New(apierror.Overloaded, "the server is at its admission limit for this kind of request")
@@ -36,6 +40,8 @@ type exchange struct {
 	ctx       context.Context
 	// startTime is that of the request's first attempt, according to its client.
 	startTime time.Time
+	// carrier is nil unless the request has its connection to itself.
+	carrier *connection
 
 	memory *lease
 	// skipsSlotQueue means that the principal was within its guaranteed share of memory, or that the request has queued.
@@ -95,7 +101,9 @@ func (e *exchange) serveRequest(request *http.Request, isStream bool, next http.
 	if request.Method == http.MethodGet {
 		e.Header().Set("Cache-Control", "no-store") // A cached read would not be linearizable.
 	}
-	e.ctx = ctx
+	if e.ctx = ctx; request.ProtoMajor == 1 {
+		e.carrier, _ = ctx.Value(connectionKey{}).(*connection)
+	}
 	admitted := request.WithContext(ctx)
 	e.body.Reset(body)
 	admitted.Body = io.NopCloser(&e.body)
@@ -261,7 +269,8 @@ func (e *exchange) finishProcessing() {
 func (e *exchange) Write(data []byte) (written int, err error) {
 	// Connect writes a unary response at once. A prefix of it may be a valid message, and a proxy that speaks HTTP/1.0
 	// cannot detect a truncation without the length.
-	if e.Header().Get("Content-Type") == "application/proto" {
+	isUnary := e.Header().Get("Content-Type") == "application/proto"
+	if isUnary {
 		e.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	}
 	if len(data) > progressBytes {
@@ -273,6 +282,18 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 	}
 	e.finishProcessing()
 	defer e.memory.setAbort(e.abortStream, false)
+	if e.carrier == nil || len(data) <= bufferedBytes {
+		return e.writeChunks(data)
+	}
+	cork.JoinWrites(e.carrier.Conn, func() {
+		if written, err = e.writeChunks(data); err == nil && isUnary {
+			err = http.NewResponseController(e.ResponseWriter).Flush()
+		}
+	})
+	return written, err
+}
+
+func (e *exchange) writeChunks(data []byte) (written int, _ error) {
 	for chunk := range slices.Chunk(data, progressBytes) {
 		e.startWriteTimeout()
 		count, err := e.ResponseWriter.Write(chunk)

@@ -80,7 +80,10 @@ func Listen(config Config) (net.Listener, error) {
 		socket.Close()
 		return nil, fmt.Errorf("load TLS certificate %s: %w", config.CertificateFile, err)
 	}
-	return admission.NewListener(socket, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
+	return admission.NewListener(socket, &tls.Config{
+		Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"},
+		DynamicRecordSizingDisabled: true, // A client decodes only whole messages, so small records would only add packets.
+	}), nil
 }
 
 // allowAllOrigins lets every origin call handler, because no request is authorized by a cookie.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -149,6 +150,16 @@ func readCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// countSegments returns the TCP segments sent in the network namespace, which should have no other users. Only Linux counts them.
+func countSegments() float64 {
+	if process, err := procfs.Self(); err == nil {
+		if statistics, err := process.Snmp(); err == nil && statistics.OutSegs != nil {
+			return *statistics.OutSegs
+		}
+	}
+	return 0
+}
+
 // measureClaims sends b.N claims to the URLs in turn, and reports the CPU time of all the source's processes.
 func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCount func(claimIndex, count int) int) {
 	requests, latencies := make([]*bcrv1.PrepareClaimRequest, b.N), make([]time.Duration, b.N)
@@ -157,7 +168,7 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 	}
 	var startedCount, memberCount, retryCount atomic.Int64
 	var callers sync.WaitGroup
-	startSeconds, startClientTime := s.sumCPUSeconds(b), readCPUTime(b)
+	startSeconds, startClientTime, startSegments := s.sumCPUSeconds(b), readCPUTime(b), countSegments()
 	b.ResetTimer()
 	for range concurrency {
 		callers.Go(func() {
@@ -182,6 +193,7 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 	slices.Sort(latencies)
 	b.ReportMetric((s.sumCPUSeconds(b)-startSeconds)*1e6/float64(b.N), "source-cpu-µs/claim")
 	b.ReportMetric(float64((readCPUTime(b)-startClientTime).Microseconds())/float64(b.N), "client-cpu-µs/claim")
+	b.ReportMetric((countSegments()-startSegments)/float64(b.N), "packets/claim")
 	b.ReportMetric(float64(memberCount.Load())/float64(b.N), "members/claim")
 	b.ReportMetric(latencies[b.N/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[b.N*99/100].Seconds()*1e3, "p99-ms")
