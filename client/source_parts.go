@@ -18,7 +18,7 @@ import (
 // A client that knows every shard of a source takes each one's part of a claim from it, so that the proofs cross the network once.
 // The measurements are in journal/claim-parts.md.
 const (
-	// A lone claim of fewer than minLoneMembers is not worth a connection to each shard. A client with minBusyClaims in progress has those.
+	// A lone claim of fewer than minLoneMembers is not worth a request to each shard. With minBusyClaims in progress, it shares those.
 	minLoneMembers, minBusyClaims = 1000, 16
 	// maxMembersInProgress bounds the memory of the parts, the connections, and the queue at the shards. Claims wait for it in order.
 	maxMembersInProgress = 20 * claim.MaxMembers
@@ -35,7 +35,13 @@ const (
 func (s *SourceSet) prepareInParts(
 	ctx context.Context, request *bcrv1.PrepareClaimRequest, prepare func(*bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, Source, error),
 ) (*bcrv1.PrepareClaimResponse, Source, error) {
+	if err := s.CheckURLs(ctx); err != nil { // The first check also finds the shards.
+		return nil, Source{}, err
+	}
 	routes := s.getRoutes()
+	if routes == nil {
+		defer s.findShards(ctx)
+	}
 	if routes == nil || !routes.canFetchParts() || !request.GetOmitTypedData() || request.GetMinMembersInParts() != 0 || credential.GetSourceIssuer(ctx) != nil {
 		return prepare(request)
 	}

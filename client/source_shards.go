@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -22,6 +23,8 @@ const maxForwardingShards = 2
 type shardDirectory struct {
 	bcrv1connect.SourceServiceClient
 	shards atomic.Pointer[shardList]
+	// lookups limits findShards.
+	lookups *rate.Limiter
 }
 
 type shardList struct {
@@ -29,7 +32,7 @@ type shardList struct {
 	urlHashes  []uint64
 }
 
-// GetSource implements SourceService. SourceSet.CheckURLs calls it at the first use of a set, so later claims find their shard.
+// GetSource implements SourceService. SourceSet.CheckURLs calls it at the first use of a set, so claims find their shard.
 func (d *shardDirectory) GetSource(ctx context.Context, request *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
 	response, err := d.SourceServiceClient.GetSource(ctx, request)
 	if err != nil {
@@ -40,6 +43,23 @@ func (d *shardDirectory) GetSource(ctx context.Context, request *bcrv1.GetSource
 		d.shards.Store(listed)
 	}
 	return response, nil
+}
+
+// findShards asks the first source for its shards if it missed SourceSet.CheckURLs, and has answered another call since.
+func (s *SourceSet) findShards(ctx context.Context) {
+	if directory := s.getDirectory(); directory != nil && directory.shards.Load() == nil && s.sources[0].health.hasSucceededWithin(time.Second) && directory.lookups.Allow() {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, _ = directory.GetSource(ctx, &bcrv1.GetSourceRequest{}) // Claims succeed without the shards too.
+	}
+}
+
+// getDirectory returns nil unless s has several sources, of which NewSources has created the first.
+func (s *SourceSet) getDirectory() (directory *shardDirectory) {
+	if len(s.sources) > 1 {
+		directory, _ = s.sources[0].SourceServiceClient.(*shardDirectory)
+	}
+	return directory
 }
 
 // findShard returns the shard that source serves, if it is listed.
@@ -61,11 +81,8 @@ type shardRoutes struct {
 
 // getRoutes returns nil unless s has several sources, of which the first has named shards.
 func (s *SourceSet) getRoutes() *shardRoutes {
-	if len(s.sources) < 2 {
-		return nil
-	}
-	directory, hasDirectory := s.sources[0].SourceServiceClient.(*shardDirectory)
-	if !hasDirectory {
+	directory := s.getDirectory()
+	if directory == nil {
 		return nil
 	}
 	shards, routes := directory.shards.Load(), s.routes.Load()

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,4 +104,38 @@ func TestSlowClaimIsRepeatedLateIfItsSourceAnswersOthers(t *testing.T) {
 		require.Equal(t, maxSourceHedgeDelay, measureCall())
 		time.Sleep(2 * maxSourceHedgeDelay)
 	})
+}
+
+// lateSource refuses GetSource until its first claim.
+type lateSource struct {
+	shardedSource
+	isStarted atomic.Bool
+}
+
+func (s *lateSource) GetSource(ctx context.Context, request *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
+	if !s.isStarted.Load() {
+		return nil, errors.New("starting")
+	}
+	return s.shardedSource.GetSource(ctx, request)
+}
+
+func (s *lateSource) PrepareClaim(context.Context, *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	s.isStarted.Store(true)
+	return new(bcrv1.PrepareClaimResponse), nil
+}
+
+func TestShardsAreFoundAlthoughFirstSourceMissedTheCheck(t *testing.T) {
+	var urls []string
+	for range 2 {
+		_, handler := bcrv1connect.NewSourceServiceHandler(new(lateSource))
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	sources, err := NewSources(urls, "")
+	require.NoError(t, err)
+	set := NewSourceSet(sources...)
+	_, err = set.PrepareClaim(t.Context(), &bcrv1.PrepareClaimRequest{})
+	require.NoError(t, err)
+	require.NotNil(t, set.getRoutes())
 }

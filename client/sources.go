@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
@@ -125,7 +126,8 @@ func NewSources(urls []string, caCertificate string) ([]bcrv1connect.SourceServi
 		}
 		service := newSourceClient(httpClient, url)
 		source := Source{
-			SourceServiceClient: &shardDirectory{SourceServiceClient: service}, URL: url, Name: url, urlHash: shardhash.HashURL(url),
+			SourceServiceClient: &shardDirectory{SourceServiceClient: service, lookups: rate.NewLimiter(rate.Every(maxDemotion), 1)},
+			URL:                 url, Name: url, urlHash: shardhash.HashURL(url),
 			callCount: new(atomic.Int64), parts: service.parts, membersInProgress: membersInProgress,
 		}
 		if secret.IsPossiblySecret(url) {

@@ -19,7 +19,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// newRoutedClient returns a client that has learned the shards of processes.
+// newRoutedClient returns a client of processes.
 func newRoutedClient(t *testing.T, processes ...*shardProcess) *client.SourceSet {
 	var urls []string
 	for _, process := range processes {
@@ -27,7 +27,7 @@ func newRoutedClient(t *testing.T, processes ...*shardProcess) *client.SourceSet
 	}
 	sources, err := client.NewSources(urls, "")
 	require.NoError(t, err)
-	_, err = sources[0].GetSource(t.Context(), &bcrv1.GetSourceRequest{})
+	_, err = sources[0].GetSource(t.Context(), &bcrv1.GetSourceRequest{}) // On a busy machine, the set's own call may be too late.
 	require.NoError(t, err)
 	return client.NewSourceSet(sources...)
 }
