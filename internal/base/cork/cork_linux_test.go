@@ -19,7 +19,9 @@ func TestSocketIsCorkedOnlyDuringTheWrites(t *testing.T) {
 	raw, err := sender.SyscallConn()
 	require.NoError(t, err)
 	getCork := func() (value int) {
-		require.NoError(t, raw.Control(func(descriptor uintptr) { value, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK) }))
+		require.NoError(t, raw.Control(func(descriptor uintptr) {
+			value, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK)
+		}))
 		return value
 	}
 	JoinWrites(sender, func() {
