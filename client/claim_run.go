@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -93,6 +94,7 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 // the range. It also returns the source that proved the members. A source that omits one of requiredPositions has failed.
 func (r *claimRun) prepareClaim(ctx context.Context, statement *claim.Claim, requiredPositions []claim.Bound) (provenMembers []byte, _ Source, _ error) {
 	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
+	ctx = upload.WithStartTime(ctx, time.Now()) // A retry then keeps its turn at an overloaded source.
 	callSources := func(request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, Source, error) {
 		return CallSourcesWithTimeout(ctx, r.sources.selectClaimSources(statement.Subject), searchBlockCount,
 			func(ctx context.Context, source Source) (*bcrv1.PrepareClaimResponse, error) {

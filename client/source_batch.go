@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/credential"
 	"github.com/wuyan-lending/bcr/internal/base/multiplex"
+	"github.com/wuyan-lending/bcr/internal/base/upload"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -66,7 +67,7 @@ func callInSourceBatch[Request proto.Message, Response any](ctx context.Context,
 }
 
 func (s *batchingSource) sendBatch(sent *preparationBatch) error {
-	ctx := context.WithValue(sent.ctx, progressKey{}, func(byteCount int) {
+	ctx := context.WithValue(upload.WithOldestStartTime(sent.ctx, sent.callers), progressKey{}, func(byteCount int) {
 		for _, caller := range sent.callers {
 			if reportProgress, isSet := caller.Value(progressKey{}).(progressFunc); isSet {
 				reportProgress(byteCount)

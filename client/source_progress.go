@@ -16,10 +16,11 @@ type progressKey struct{}
 // progressFunc takes the size of each read from a successful response.
 type progressFunc = func(byteCount int)
 
-// progressClient reports downloads to the progressFunc of a request's context, if that has one.
+// progressClient sends the age of a call, and reports downloads to the progressFunc of a request's context, if that has one.
 type progressClient struct{ next connect.HTTPClient }
 
 func (c progressClient) Do(request *http.Request) (*http.Response, error) {
+	upload.SetAge(request)
 	response, err := c.next.Do(request)
 	if reportProgress, isSet := request.Context().Value(progressKey{}).(progressFunc); isSet && err == nil && response.StatusCode == http.StatusOK {
 		response.Body = upload.ReportReads(response.Body, reportProgress)
