@@ -46,3 +46,6 @@ A series never goes there. A write that fails or takes 1 s goes to the replicas,
 `file:///mnt/bcr` can be a different directory on each host, and an unmounted file system leaves an empty one. A gateway would then "archive" the only copy where nobody can read it.
 So `set-archive` writes a random object that every voter must read, and only then a marker. No host writes a pack without having read the marker, which for a directory it does before each pack.
 A seal names the commit index at which the URL was set, so a change of the URL between the write and the seal makes it stale.
+
+Reading the marker only before a write lost data, which an independent tester, a model, found at its first attempt. It moved the directory away under load, and a write that had passed the check
+created the directories again and succeeded there. A write to a directory now ends by checking that the marker and the object both exist, and an absent object counts as absent only beside the marker.

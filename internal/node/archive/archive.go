@@ -69,6 +69,8 @@ type Bucket struct {
 	objects *blob.Bucket
 	// directory is empty for S3.
 	directory string
+	// checksMount is set for a directory whose marker was read. An unmounted file system leaves an empty directory, which takes writes.
+	checksMount bool
 }
 
 // Open checks urlText, but not that the archive is reachable or initialized.
@@ -131,7 +133,26 @@ func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
 		}
 		return nil, err
 	})
+	if err == nil {
+		err = b.checkMount(ctx, markerKey, key) // The file system may also have returned since the write.
+	}
 	return describeFailure("write", key, err)
+}
+
+// checkMount fails if b.checksMount is set and one of keys is absent.
+func (b *Bucket) checkMount(ctx context.Context, keys ...string) error {
+	if !b.checksMount {
+		return nil
+	}
+	_, err := runUntilDone(ctx, func() (any, error) {
+		for _, key := range keys {
+			if _, err := os.Stat(filepath.Join(b.directory, key)); err != nil {
+				return nil, fmt.Errorf("its file system may be unmounted: %w", err)
+			}
+		}
+		return nil, nil
+	})
+	return err
 }
 
 // Get returns size bytes of an object from offset on, or fewer at its end. The caller verifies them.
@@ -144,6 +165,9 @@ func (b *Bucket) Get(ctx context.Context, key string, offset, size int64) ([]byt
 		defer reader.Close()
 		return io.ReadAll(io.LimitReader(reader, size))
 	})
+	if gcerrors.Code(err) == gcerrors.NotFound && key != markerKey {
+		err = cmp.Or(b.checkMount(ctx, markerKey), err)
+	}
 	return content, describeFailure("read", key, err)
 }
 
@@ -212,6 +236,7 @@ func (c *Client) GetBucket(ctx context.Context, urlText string) (*Bucket, error)
 		if bucket, err = Open(ctx, urlText, c.RegistryID); err != nil {
 			return nil, err
 		}
+		bucket.checksMount = bucket.directory != ""
 	}
 	if _, err := bucket.Get(ctx, markerKey, 0, 1); err != nil {
 		return nil, fmt.Errorf("this host does not reach the archive that bcr cluster set-archive initialized: %w", err)

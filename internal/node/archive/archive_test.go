@@ -139,3 +139,17 @@ func BenchmarkPut(b *testing.B) {
 		}
 	}
 }
+
+func TestUnmountAfterTheMarkerWasReadFailsWritesAndReads(t *testing.T) {
+	directory, client := t.TempDir(), &archive.Client{}
+	bucket, err := archive.Open(t.Context(), "file://"+directory, client.RegistryID)
+	require.NoError(t, err)
+	require.NoError(t, bucket.Initialize(t.Context()))
+	bucket, err = client.GetBucket(t.Context(), "file://"+directory)
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(directory, filepath.Join(t.TempDir(), "moved")))
+	require.ErrorContains(t, bucket.Put(t.Context(), archive.GetPackKey(common.Hash{1}), []byte{1}), "unmounted")
+	_, err = bucket.Get(t.Context(), archive.GetPackKey(common.Hash{2}), 0, 1)
+	require.ErrorContains(t, err, "unmounted")
+	require.NotErrorIs(t, err, archive.ErrNotFound)
+}
