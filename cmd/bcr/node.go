@@ -4,8 +4,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
+	"github.com/wuyan-lending/bcr/internal/base/heaplimit"
 	"github.com/wuyan-lending/bcr/internal/node"
 )
+
+// nodeHeapBytes, the default memory for uploads and the databases, which are outside the heap, stay below 4 GiB.
+const nodeHeapBytes = 2816 << 20
 
 func init() { registerCommand(newNodeCommand) }
 
@@ -18,6 +22,7 @@ func newNodeCommand() *cobra.Command {
 			"On SIGTERM it hands over leadership and finishes the requests in progress.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			go heaplimit.Maintain(command.Context(), int64(nodeHeapBytes+config.UploadMemoryBytes))
 			return node.Run(command.Context(), config)
 		},
 	}
