@@ -232,15 +232,27 @@ func TestDamagedFileGivesAnEarlierStateOrAFailure(t *testing.T) {
 			}
 			t.Run(name, func(t *testing.T) {
 				state := registrytest.New(t, useFS(damaged))
-				if err := state.Store.WriteSnapshot(io.Discard); err != nil {
+				// Pebble reads table statistics in the background, so damage in a block that no read needs can be found at any time.
+				var hash common.Hash
+				var view *registry.View
+				err := state.Store.WriteSnapshot(io.Discard)
+				if err == nil {
+					view, err = state.Store.View()
+				}
+				if err == nil {
+					hash, err = view.HashState(t.Context())
+					view.Release()
+				}
+				if err != nil {
 					require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(err))
 					_, err = state.Store.Apply(nil, statemachine.Applied{Index: 100})
 					require.Error(t, err)
 					require.NoError(t, state.Store.Reopen())
 					require.Zero(t, state.Store.GetApplied().Index)
 					require.NoError(t, state.Store.RestoreSnapshot(bytes.NewReader(writeSnapshot(t, original))))
+					hash = hashState(t, state)
 				}
-				require.Contains(t, validHashes, hashState(t, state))
+				require.Contains(t, validHashes, hash)
 			})
 		}
 	}
