@@ -27,6 +27,12 @@ func (w *WalletReader) VisitRecord(visit SpanVisitor) error {
 	return w.visitSpans(visit)
 }
 
+// IsFirstClaim reports whether the claim with sequence, which has a subject, is the first on that wallet.
+func (w *WalletReader) IsFirstClaim(sequence Sequence) (bool, error) {
+	isFirst, err := walletrecord.IsFirstClaim(w.readNode, sequence)
+	return isFirst, w.view.database.RecordFailure(err)
+}
+
 // VisitChildren visits the spans that group summarizes.
 func (w *WalletReader) VisitChildren(group *Span, visit SpanVisitor) (err error) {
 	if w.spans, err = walletrecord.AppendChildren(w.spans[:0], w.readNode, group); err != nil {

@@ -2,6 +2,7 @@ package provenset_test
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -206,6 +207,9 @@ func TestRestoreRebuildsTheSet(t *testing.T) {
 }
 
 func TestRunFollowsTheStateDuringQueries(t *testing.T) {
+	// Pebble pools channels, and one of this bubble would crash a later test. Two collections empty every sync.Pool.
+	defer runtime.GC()
+	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		var tasks sync.WaitGroup

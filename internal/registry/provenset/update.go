@@ -90,9 +90,14 @@ func (s *Set) addClaims(view *registry.View) error {
 	if err != nil || len(outlines) == 0 {
 		return err
 	}
+	wallets, err := view.NewWalletReader()
+	if err != nil {
+		return err
+	}
+	defer wallets.Close()
 	return s.runUpdate(view, func(u *updater) error {
 		for i := 0; i < len(outlines) && u.mergedCount < maxMergedPerUpdate; i++ {
-			if err := u.addClaim(&outlines[i]); err != nil {
+			if err := u.addClaim(wallets, &outlines[i]); err != nil {
 				return err
 			}
 			u.progress.lastSequence, u.progress.lastClaimID = outlines[i].Sequence, outlines[i].ID
@@ -101,14 +106,17 @@ func (s *Set) addClaims(view *registry.View) error {
 	})
 }
 
-func (u *updater) addClaim(outline *registry.ClaimOutline) error {
+func (u *updater) addClaim(wallets *registry.WalletReader, outline *registry.ClaimOutline) error {
 	if outline.MemberCount == 0 {
 		return nil
 	}
 	if err := u.beginChange(outline.Wallet); err != nil {
 		return err
 	}
-	isSeparate, err := u.canStaySeparate(outline)
+	isSeparate, err := wallets.IsFirstClaim(outline.Sequence) // A recent node is in memory, which spares most claims a seek.
+	if !isSeparate && err == nil {
+		isSeparate, err = u.canStaySeparate(outline)
+	}
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,13 @@ func (n *node) loadNode(read NodeReader, sequence claimlog.Sequence) error {
 	return nil
 }
 
+// IsFirstClaim reports whether no claim on its wallet precedes the one with sequence.
+func IsFirstClaim(read NodeReader, sequence claimlog.Sequence) (bool, error) {
+	var stored node
+	err := stored.loadNode(read, sequence)
+	return err == nil && stored.previous == 0, err
+}
+
 // takeList appends the node's next list to dst.
 func (n *node) takeList(dst []Span) ([]Span, error) {
 	count, size := binary.Uvarint(n.lists)
