@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
 )
 
@@ -18,6 +21,8 @@ const (
 	// lookaheadBytes is about how much is encoded ahead of the partition being written. The partition of a very busy
 	// address takes far longer than the others, and the workers continue meanwhile.
 	lookaheadBytes = 1 << 30
+	// A partition is long from 1/longPartitionDivisor of a worker's share of the postings.
+	longPartitionDivisor = 4
 	// releaseInterval is the number of output bytes after which a merge unmaps the input pages that it has read.
 	releaseInterval = 256 << 20
 	// maxRetainedPostings bounds the buffers that a worker keeps. Every worker meets a very busy address sooner or later,
@@ -34,7 +39,9 @@ type Merger struct {
 	Summary segment.Summary
 	keys    []segment.TableKey
 	// outputKeyIDs maps the key ids of each input to those of the output.
-	outputKeyIDs   [][]uint32
+	outputKeyIDs [][]uint32
+	// busyPostings has, by partition, the postings of the longest lists without a subject.
+	busyPostings   map[uint64]uint64
 	windowPostings uint64
 	encodedBytes   atomic.Int64
 	postingCount   atomic.Uint64
@@ -71,7 +78,7 @@ func newFormatMerger(format inputFormat, inputs []*segment.Segment) (*Merger, er
 	if merged.keys, err = mergeKeys(format, inputs, merged.outputKeyIDs); err != nil {
 		return nil, err
 	}
-	if err := segment.CatchPageFaults(func() error { assignKeyIDs(merged.keys); return nil }, inputs...); err != nil {
+	if err := segment.CatchPageFaults(func() error { assignKeyIDs(merged.keys); merged.countBusyLists(); return nil }, inputs...); err != nil {
 		return nil, err
 	}
 	keyIDs := make([]uint32, len(merged.keys))
@@ -80,6 +87,26 @@ func newFormatMerger(format inputFormat, inputs []*segment.Segment) (*Merger, er
 	}
 	translateKeyIDs(merged.outputKeyIDs, keyIDs)
 	return merged, nil
+}
+
+// countBusyLists sets m.busyPostings.
+func (m *Merger) countBusyLists() {
+	m.busyPostings = map[uint64]uint64{}
+	partitionBits := segment.ComputePartitionBits(m.Summary.PostingCount)
+	for _, key := range m.keys {
+		if key.GetSlots() == claim.NoSlot.Mask() && key.PostingCount > m.Summary.PostingCount>>partitionBits {
+			m.busyPostings[segment.SelectPartition(segment.HashAddress(new(key.DeriveOwner())), partitionBits)] += key.PostingCount
+		}
+	}
+}
+
+// listLongPartitions returns fewer than workerCount partitions, longest first, that would leave the other workers idle if they
+// started in their turn. See journal/source-shards.md.
+func (m *Merger) listLongPartitions(workerCount int) []uint64 {
+	partitions := slices.SortedFunc(maps.Keys(m.busyPostings), func(left, right uint64) int { return cmp.Compare(m.busyPostings[right], m.busyPostings[left]) })
+	return slices.DeleteFunc(partitions[:min(len(partitions), max(workerCount-1, 0))], func(partitionIndex uint64) bool {
+		return m.busyPostings[partitionIndex]*longPartitionDivisor*uint64(workerCount) < m.Summary.PostingCount
+	})
 }
 
 // WriteSegment encodes the partitions on workerCount goroutines and writes the merged segment to output.
@@ -91,7 +118,7 @@ func (m *Merger) WriteSegment(ctx context.Context, output io.Writer, workerCount
 	}
 	lookaheadCount := min(partitionCount*lookaheadBytes/inputBytes+1, partitionCount)
 	// Both channels get every job: workers take from jobs, and this goroutine awaits the results in the order of pending.
-	jobs, pending := make(chan partitionJob, lookaheadCount), make(chan partitionJob, lookaheadCount)
+	jobs, pending := make(chan partitionJob, lookaheadCount+uint64(workerCount)), make(chan partitionJob, lookaheadCount)
 	ctx, cancel := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	defer func() {
@@ -105,11 +132,22 @@ func (m *Merger) WriteSegment(ctx context.Context, output io.Writer, workerCount
 		})
 	}
 	encoder := segmentEncoder{output: output}
+	startJob := func(partitionIndex uint64) partitionJob {
+		job := partitionJob{partitionIndex, make(chan encodedPartition, 1)}
+		jobs <- job
+		return job
+	}
+	earlyJobs := map[uint64]partitionJob{}
+	for _, partitionIndex := range m.listLongPartitions(workerCount) {
+		earlyJobs[partitionIndex] = startJob(partitionIndex)
+	}
 	var startedCount uint64
 	for writtenCount := range partitionCount {
 		for ; startedCount < min(partitionCount, writtenCount+lookaheadCount); startedCount++ {
-			job := partitionJob{startedCount, make(chan encodedPartition, 1)}
-			jobs <- job
+			job, isStarted := earlyJobs[startedCount]
+			if !isStarted {
+				job = startJob(startedCount)
+			}
 			pending <- job
 		}
 		select {
