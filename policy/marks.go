@@ -3,6 +3,8 @@ package policy
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -33,4 +35,14 @@ func (c Chain) MarkEvent(event *ledger.Event) bcrv1.EventMark {
 	default:
 		return 0
 	}
+}
+
+// IsBorrower reports whether event is of a listed protocol of c, and has wallet in the slot of its borrower.
+func (c Chain) IsBorrower(event *ledger.Event, wallet common.Address) bool {
+	protocol := c.FindProtocol(event.Contract)
+	return protocol != nil && slices.ContainsFunc(protocol.Events, func(layout EventLayout) bool {
+		return len(event.Topics) > 0 && layout.Topic0 == event.Topics[0] && slices.ContainsFunc(claim.AppendMatches(nil, event), func(match claim.Match) bool {
+			return match.Subject == wallet && match.Slots.Has(layout.BorrowerSlot)
+		})
+	})
 }

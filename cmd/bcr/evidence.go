@@ -16,9 +16,9 @@ import (
 func init() { registerCommand(newEvidenceCommand) }
 
 func newEvidenceCommand() *cobra.Command {
-	command := &cobra.Command{Use: "evidence", Short: "Export a refutation, and verify one offline"}
+	command := &cobra.Command{Use: "evidence", Short: "Export a refutation or an event, and verify one offline"}
 	flags := bindClientFlags(command)
-	command.AddCommand(newEvidenceExportCommand(flags), newEvidenceVerifyCommand(flags))
+	command.AddCommand(newEvidenceExportCommand(flags), newEvidenceEventCommand(flags), newEvidenceVerifyCommand(flags))
 	return command
 }
 
@@ -39,7 +39,7 @@ func newEvidenceExportCommand(flags *clientFlags) *cobra.Command {
 func newEvidenceVerifyCommand(flags *clientFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check an exported refutation against the attestors' keys, without a network",
+		Short: "Check an exported refutation or event against the attestors' keys, without a network",
 		Args:  cobra.ExactArgs(1),
 	}
 	descriptorPath := command.Flags().String("attestors", "", "source.json `file` with the trusted keys, in place of those in genesis")

@@ -28,7 +28,9 @@ The exit code is 0 if the list is complete through the policy's target, 4 if it 
   bcr history --wallet 0x... --policy borrows --json`,
 		Args: cobra.NoArgs,
 	}
-	command.RunE = bindClientFlags(command).withClient(func(command *cobra.Command, registry *client.Client, _ []string) error {
+	shared := bindClientFlags(command)
+	command.PreRunE = func(*cobra.Command, []string) error { return shared.requireNamedChain() }
+	command.RunE = shared.withClient(func(command *cobra.Command, registry *client.Client, _ []string) error {
 		lenderPolicy, err := flags.loadPolicy(command, registry)
 		if err != nil {
 			return err
@@ -41,7 +43,7 @@ The exit code is 0 if the list is complete through the policy's target, 4 if it 
 		if err != nil {
 			return err
 		}
-		if err := printResult(command, history, display.FormatHistory(history, wallet, lenderPolicy.Name)); err != nil || history.GetComplete() {
+		if err := printResult(command, history, display.FormatHistory(history, wallet, lenderPolicy.Name+shared.formatChainSuffix())); err != nil || history.GetComplete() {
 			return err
 		}
 		return exitError{exitIncompleteHistory}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -30,6 +31,7 @@ type verdictFlags struct {
 	wallet             string
 	walletsPath        string
 	columns            book.Columns
+	groupColumn        string
 	outputPath         string
 	certificatePath    string
 	shouldFollow       bool
@@ -66,6 +68,10 @@ It exits 1 if no replica has answered for 15 s.`,
 		if flags.cursorPath != "" && !flags.shouldFollow {
 			return errors.New("--cursor requires --follow")
 		}
+		if flags.groupColumn != "" {
+			isGroup := func(name string) bool { return strings.EqualFold(name, flags.groupColumn) }
+			flags.columns.Kept = slices.Insert(slices.DeleteFunc(flags.columns.Kept, isGroup), 0, flags.groupColumn)
+		}
 		chains, err := flags.loadCombinedChains(command, flags.connection)
 		if err = cmp.Or(err, flags.checkCertificatePath(command)); err != nil {
 			return err
@@ -80,6 +86,7 @@ It exits 1 if no replica has answered for 15 s.`,
 	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets, or - for standard input")
 	command.Flags().StringVar(&flags.columns.Wallet, "column", "", "`header` or number of the wallets' column, if several hold addresses")
 	command.Flags().StringSliceVar(&flags.columns.Kept, "keep-columns", nil, "`headers` or numbers of input columns to copy to the output, as text")
+	command.Flags().StringVar(&flags.groupColumn, "group-by", "", "`header` or number of the column that names the borrower; gives the row of each one's worst wallet")
 	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
 	command.Flags().StringVar(&flags.certificatePath, "certificate", "", "`file` for the signed verdict or book; see bcr certificate")
 	command.Flags().BoolVar(&flags.shouldFollow, "follow", false, "report each change of the book's verdicts")
@@ -89,9 +96,10 @@ It exits 1 if no replica has answered for 15 s.`,
 	command.MarkFlagsMutuallyExclusive("covers", "wallets")
 	command.MarkFlagsMutuallyExclusive("covers", "through-height")
 	command.MarkFlagsMutuallyExclusive("follow", "certificate")
+	command.MarkFlagsMutuallyExclusive("follow", "group-by")
 	cliflag.BindForce(command)
 	command.MarkFlagsOneRequired("wallet", "wallets")
-	for _, name := range []string{"wallets", "column", "keep-columns", "output", "follow"} {
+	for _, name := range []string{"wallets", "column", "keep-columns", "group-by", "output", "follow"} {
 		command.MarkFlagsMutuallyExclusive("wallet", name)
 	}
 	return command
@@ -117,7 +125,7 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 		return err
 	}
 	eventTimestamp := fetchEventTimestamp(command.Context(), registry, response.GetVerdict().GetEvent())
-	if err := printResult(command, response, display.FormatVerdict(response, cmp.Or(lenderPolicy.Version, lenderPolicy.Name), eventTimestamp)); err != nil {
+	if err := printResult(command, response, display.FormatVerdict(response, cmp.Or(lenderPolicy.Version, lenderPolicy.Name)+f.connection.formatChainSuffix(), eventTimestamp)); err != nil {
 		return err
 	}
 	return requireClean(response.GetVerdict().GetKind())
@@ -185,7 +193,7 @@ func (f *verdictFlags) writeBook(
 }
 
 func (f *verdictFlags) getFormat(command *cobra.Command) book.Format {
-	return book.Format{KeptColumns: f.columns.Kept, JSONLines: isJSONRequested(command) || filepath.Ext(f.outputPath) == ".jsonl"}
+	return book.Format{KeptColumns: f.columns.Kept, IsGrouped: f.groupColumn != "", JSONLines: isJSONRequested(command) || filepath.Ext(f.outputPath) == ".jsonl"}
 }
 
 // requireClean makes the number of any other kind the exit code.

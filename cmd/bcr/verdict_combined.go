@@ -135,3 +135,23 @@ func (f *verdictFlags) certifyCombinedBook(command *cobra.Command, underwriter b
 	}
 	return summary, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, merged, leaves...) })
 }
+
+// requireNamedChain fails if --genesis has several chains and --chain names none. With BCR_CHAIN, a forgotten variable would make a
+// lender's answer about one chain look like that of all.
+func (f *connectionFlags) requireNamedChain() (err error) {
+	if f.genesisPath == "" {
+		return nil
+	}
+	if f.loadedChains, err = f.loadChains(); len(f.loadedChains) > 1 {
+		return fmt.Errorf("this command answers for one chain: set --chain to one of: %s", genesis.JoinChainNames(f.loadedChains))
+	}
+	return err
+}
+
+// formatChainSuffix returns the text that follows a policy's name in an answer about the chain of --chain.
+func (f *connectionFlags) formatChainSuffix() string {
+	if f.chainName == "" {
+		return ""
+	}
+	return ", on the chain " + f.chainName + " alone"
+}

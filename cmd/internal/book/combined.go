@@ -78,7 +78,7 @@ func (f Format) encodeParts(parts []*bcrv1.VerdictPart) *encodedParts {
 				Detail: formatDetail(verdict), Reason: display.FormatVerdictReason(verdict.GetReason()),
 				SweptHeight: display.FormatOptionalHeight(verdict.SweptHeight), PolicyVersion: verdict.GetPolicyVersion(),
 			}}
-			results[i].setSweptTimestamp(verdict.GetSweptTimestamp())
+			results[i].formatSweptTimestamp(verdict.GetSweptTimestamp())
 		}
 		encoded.jsonArray, _ = json.Marshal(results) // It has only strings.
 	case f.isChangeLog:

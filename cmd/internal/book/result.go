@@ -35,6 +35,8 @@ type Format struct {
 	JSONLines bool
 	// Chains has the name of each part of a combined verdict. It is nil for the verdicts of one chain.
 	Chains []string
+	// IsGrouped gives one row for each value of the first of KeptColumns: that of its worst wallet, with a count.
+	IsGrouped bool
 
 	isChangeLog bool
 }
@@ -45,11 +47,14 @@ type result struct {
 	Time string `json:"time,omitempty"`
 	Line int    `json:"line"`
 	verdictFields
+	// WalletCount is the number of rows of a group.
+	WalletCount int `json:"wallet_count,omitempty"`
 	// Input maps each of Format.KeptColumns to its cell. Only JSON Lines uses it.
 	Input map[string]string `json:"input,omitempty"`
 
-	kind      bcrv1.VerdictKind
-	keptCells []string
+	kind           bcrv1.VerdictKind
+	sweptTimestamp uint64
+	keptCells      []string
 	// parts is nil unless the row has a combined verdict.
 	parts *encodedParts
 }
@@ -120,7 +125,12 @@ func newResult(commitIndex uint64, verdict *bcrv1.Verdict) result {
 	return row
 }
 
-func (f *verdictFields) setSweptTimestamp(timestamp uint64) {
+func (r *result) setSweptTimestamp(timestamp uint64) {
+	r.sweptTimestamp = timestamp
+	r.formatSweptTimestamp(timestamp)
+}
+
+func (f *verdictFields) formatSweptTimestamp(timestamp uint64) {
 	if timestamp != 0 {
 		f.SweptTimestamp = strconv.FormatUint(timestamp, 10)
 		f.SweptAgeSeconds = strconv.FormatInt(max(time.Now().Unix()-int64(timestamp), 0), 10)
@@ -130,7 +140,7 @@ func (f *verdictFields) setSweptTimestamp(timestamp uint64) {
 func formatDetail(verdict *bcrv1.Verdict) string {
 	var details []string
 	if event := verdict.GetEvent(); event != nil {
-		details = append(details, display.FormatEvent(event))
+		details = append(details, display.FormatEventWithAmounts(event))
 	}
 	for _, gap := range verdict.GetGaps() {
 		details = append(details, "not covered: "+display.FormatGap(gap))
@@ -203,6 +213,9 @@ func (f Format) appendCells(record []string, row *result) []string {
 	for _, cell := range row.keptCells {
 		record = append(record, escapeFormula(cell))
 	}
+	if f.IsGrouped {
+		record = append(record, strconv.Itoa(row.WalletCount))
+	}
 	switch {
 	case f.isChangeLog && f.Chains != nil:
 		return appendPartCells(append(record, row.Chain), row.parts, 1)
@@ -225,6 +238,9 @@ func (f Format) buildCSVHeader() []string {
 		header, trailing = slices.Clone(changeHeader), nil
 	case f.Chains != nil:
 		header, trailing = slices.Clone(combinedHeader), f.listPartColumns()
+	}
+	if f.IsGrouped {
+		trailing = slices.Concat([]string{"wallet_count"}, trailing)
 	}
 	for _, name := range f.KeptColumns {
 		for slices.ContainsFunc(slices.Concat(header, trailing), func(existing string) bool { return strings.EqualFold(existing, name) }) {

@@ -76,9 +76,30 @@ type Underwriter struct {
 	ReportUnclaimed func(chain string)
 }
 
-// WriteVerdicts writes one result for each entry, in order. Batches are requested concurrently, and each is
+// WriteVerdicts writes one result for each entry or group, in order. Batches are requested concurrently, and each is
 // evaluated at its own commit index.
 func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
+	if !u.IsGrouped {
+		return u.processBatches(ctx, entries, func(results []result, batchIndex int) (func() error, error) {
+			var encoded bytes.Buffer
+			err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0)
+			return func() error { _, err := encoded.WriteTo(output); return err }, err
+		})
+	}
+	groups, err := newGroupTable(entries, u.KeptColumns[0])
+	if err == nil {
+		_, err = u.processBatches(ctx, entries, func(results []result, _ int) (func() error, error) {
+			return func() error { groups.addResults(results); return nil }, nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return groups.writeRows(output, u.Format)
+}
+
+// processBatches calls prepareBatch concurrently with the results of each batch, and the functions that it returns in order.
+func (u Underwriter) processBatches(ctx context.Context, entries []Entry, prepareBatch func([]result, int) (func() error, error)) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
 	summary, window, timer := make(Summary), parallel.NewWindow(1, maxBatchesInFlight), batchTimer{startTimes: map[int]time.Time{}, minDuration: math.MaxInt64}
@@ -96,8 +117,8 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 				return err
 			}
 			window.ReleaseSlot(timer.finishBatch(batchIndex))
-			var encoded bytes.Buffer
-			if err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0); err != nil {
+			writeBatch, err := prepareBatch(results, batchIndex)
+			if err != nil {
 				return err
 			}
 			select {
@@ -105,7 +126,7 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			if _, err := encoded.WriteTo(output); err != nil {
+			if err := writeBatch(); err != nil {
 				return err
 			}
 			for i := range results {

@@ -151,6 +151,9 @@ func FormatRefutation(report *cliv1.RefutationReport) string {
 
 // FormatEvidence describes a verified evidence bundle.
 func FormatEvidence(report *cliv1.EvidenceReport) string {
+	if report.GetWallet() != "" {
+		return formatEventEvidence(report)
+	}
 	rows := table{"Evidence\tVALID: the claim omits an event of its scope"}
 	rows.addRow("Claim\t%s", report.GetClaimId())
 	rows.addStatement(report.GetClaim())

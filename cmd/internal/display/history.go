@@ -37,7 +37,7 @@ func FormatHistory(history *bcrv1.GetHistoryResponse, wallet, policyName string)
 		rows.addRow("Last\t%s\n", formatTimestamp(history.GetLastTimestamp()))
 	}
 	for _, event := range history.GetEvents() {
-		rows.addRow("%s  %s%s", formatTimestamp(event.GetTimestamp()), FormatEvent(event.GetEvent()), markSuffixes[event.GetMark()])
+		rows.addRow("%s  %s%s", formatTimestamp(event.GetTimestamp()), FormatEventWithAmounts(event.GetEvent()), markSuffixes[event.GetMark()])
 	}
 	return rows.String()
 }

@@ -61,11 +61,7 @@ func (t *table) addEvidence(verdict *bcrv1.Verdict, commitIndex, eventTimestamp 
 		t.addCoverage(coverage)
 	}
 	if event := verdict.GetEvent(); event != nil {
-		t.addRow("Event\t%s", FormatEvent(event))
-		if eventTimestamp != 0 {
-			t.addRow("Event block\t%s", formatTimestampWithAge(eventTimestamp))
-		}
-		t.addRow("Contract\t%s", event.GetContract())
+		t.addEvent(event, verdict.GetChainId(), eventTimestamp)
 		t.addRow("Claim\t%s", verdict.GetEventClaimId())
 	} else {
 		t.addRow("Final height\t%s", cmp.Or(FormatOptionalHeight(verdict.FinalHeight), "none"))

@@ -1,4 +1,4 @@
-// Package evidence submits the omissions from one claim, and exports a refutation as a bundle that anyone can
+// Package evidence submits the omissions from one claim, and exports a refutation or an event as a bundle that anyone can
 // verify offline.
 package evidence
 
@@ -80,15 +80,21 @@ func ReadBundle(input io.Reader) (*cliv1.EvidenceBundle, error) {
 	return bundle, nil
 }
 
-// Verify checks that bundle proves its claim false. It trusts only source and attestors, which must be the
+// Verify checks that bundle proves its claim false, or the event of its scope. It trusts only source and attestors, which must be the
 // set of the bundle's checkpoint or an earlier one, and the sets that unfreezes installed. It refuses a checkpoint that they revoked.
 func Verify(bundle *cliv1.EvidenceBundle, source ledger.Source, attestors ledger.AttestorSet, unfreezes ...genesis.Unfreeze) (*cliv1.EvidenceReport, error) {
 	if bundle.GetFormatVersion() != formatVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "format_version is %d; expected %d", bundle.GetFormatVersion(), formatVersion)
 	}
+	checkpoint, checkpointErr := verifyCheckpoint(bundle, source, attestors, unfreezes)
+	if bundle.GetScope() != nil {
+		if checkpointErr != nil {
+			return nil, checkpointErr
+		}
+		return verifyEvent(bundle, source, checkpoint)
+	}
 	claimID, idErr := hexfield.ParseHash("claim_id", bundle.GetClaimId())
 	statement, claimErr := claim.FromProto(bundle.GetClaim())
-	checkpoint, checkpointErr := verifyCheckpoint(bundle, source, attestors, unfreezes)
 	omission, omissionErr := ledger.EventProofFromProto(bundle.GetOmission())
 	absence, absenceErr := claim.AbsenceProofFromProto(bundle.GetAbsence())
 	if err := cmp.Or(idErr, claimErr, checkpointErr, omissionErr, absenceErr); err != nil {

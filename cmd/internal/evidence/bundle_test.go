@@ -135,3 +135,25 @@ func TestUnfreezeRevokesEvidenceAndReplacesTheAttestors(t *testing.T) {
 	_, err = evidence.Verify(bundle, chain.Source, chain.Attestors, genesis.Unfreeze{Attestors: signers})
 	require.NoError(t, err, "the unfreeze installed the signers")
 }
+
+func TestEventBundleProvesOnlyAnAttestedEventOfItsWallet(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit    func(*cliv1.EvidenceBundle)
+		isValid bool
+	}{
+		"unchanged":           {func(*cliv1.EvidenceBundle) {}, true},
+		"another wallet":      {func(b *cliv1.EvidenceBundle) { b.Scope.Subject = common.Address{2}.Hex() }, false},
+		"no wallet":           {func(b *cliv1.EvidenceBundle) { b.Scope.Subject = "" }, false},
+		"another log index":   {func(b *cliv1.EvidenceBundle) { b.Omission.Event.Position.LogIndex++ }, false},
+		"another timestamp":   {func(b *cliv1.EvidenceBundle) { b.Omission.Header.Timestamp++ }, false},
+		"unsigned checkpoint": {func(b *cliv1.EvidenceBundle) { b.Checkpoint.Attestations = nil }, false},
+		"a claim beside it":   {func(b *cliv1.EvidenceBundle) { b.ClaimId = common.Hash{1}.Hex() }, false},
+	} {
+		chain, bundle := newBundle(t)
+		bundle.Scope, bundle.Claim, bundle.ClaimId, bundle.Absence = bundle.GetClaim().GetScope(), nil, "", nil
+		test.edit(bundle)
+		report, err := evidence.Verify(bundle, chain.Source, chain.Attestors)
+		require.Equal(t, test.isValid, err == nil, "%s: %v", name, err)
+		require.False(t, report.GetIsBorrower(), "the contract is of no built-in protocol")
+	}
+}

@@ -412,7 +412,9 @@ type EvidenceBundle struct {
 	// An event of the claim's scope, under checkpoint.
 	Omission *v1.EventProof `protobuf:"bytes,6,opt,name=omission,proto3" json:"omission,omitempty"`
 	// Shows that the event is not under the claim's members_root.
-	Absence       *v1.AbsenceProof `protobuf:"bytes,7,opt,name=absence,proto3" json:"absence,omitempty"`
+	Absence *v1.AbsenceProof `protobuf:"bytes,7,opt,name=absence,proto3" json:"absence,omitempty"`
+	// Only in the file of `bcr evidence event`, which has no claim: the wallet and filter that omission matches.
+	Scope         *v1.Scope `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,13 +498,26 @@ func (x *EvidenceBundle) GetAbsence() *v1.AbsenceProof {
 	return nil
 }
 
+func (x *EvidenceBundle) GetScope() *v1.Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 // EvidenceReport is the output of `bcr evidence verify --json` for a valid bundle.
 type EvidenceReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClaimId       string                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	Claim         *v1.Claim              `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
-	Checkpoint    *v1.Checkpoint         `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	OmittedEvent  *v1.Event              `protobuf:"bytes,4,opt,name=omitted_event,json=omittedEvent,proto3" json:"omitted_event,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClaimId      string                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	Claim        *v1.Claim              `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	Checkpoint   *v1.Checkpoint         `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	OmittedEvent *v1.Event              `protobuf:"bytes,4,opt,name=omitted_event,json=omittedEvent,proto3" json:"omitted_event,omitempty"`
+	// These replace the claim for a bundle with a scope. timestamp is that of the event's block, in Unix seconds.
+	Wallet    string `protobuf:"bytes,5,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	Timestamp uint64 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	ChainId   uint64 `protobuf:"varint,7,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// The event is of a built-in protocol, and names wallet as its borrower.
+	IsBorrower    bool `protobuf:"varint,8,opt,name=is_borrower,json=isBorrower,proto3" json:"is_borrower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +578,34 @@ func (x *EvidenceReport) GetOmittedEvent() *v1.Event {
 		return x.OmittedEvent
 	}
 	return nil
+}
+
+func (x *EvidenceReport) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *EvidenceReport) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *EvidenceReport) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *EvidenceReport) GetIsBorrower() bool {
+	if x != nil {
+		return x.IsBorrower
+	}
+	return false
 }
 
 // RotationProposal is the file of `bcr attestor propose-rotation`, which collects signatures offline.
@@ -1136,7 +1179,7 @@ const file_bcr_cli_v1_cli_proto_rawDesc = "" +
 	"\x0eomitted_events\x18\x03 \x03(\v2\r.bcr.v1.EventR\romittedEvents\x122\n" +
 	"\n" +
 	"settlement\x18\x04 \x01(\v2\x12.bcr.v1.SettlementR\n" +
-	"settlement\"\xc1\x02\n" +
+	"settlement\"\xe6\x02\n" +
 	"\x0eEvidenceBundle\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12#\n" +
@@ -1146,14 +1189,20 @@ const file_bcr_cli_v1_cli_proto_rawDesc = "" +
 	"checkpoint\x12.\n" +
 	"\trotations\x18\x05 \x03(\v2\x10.bcr.v1.RotationR\trotations\x12.\n" +
 	"\bomission\x18\x06 \x01(\v2\x12.bcr.v1.EventProofR\bomission\x12.\n" +
-	"\aabsence\x18\a \x01(\v2\x14.bcr.v1.AbsenceProofR\aabsence\"\xb8\x01\n" +
+	"\aabsence\x18\a \x01(\v2\x14.bcr.v1.AbsenceProofR\aabsence\x12#\n" +
+	"\x05scope\x18\b \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xaa\x02\n" +
 	"\x0eEvidenceReport\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12#\n" +
 	"\x05claim\x18\x02 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x122\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x12.bcr.v1.CheckpointR\n" +
 	"checkpoint\x122\n" +
-	"\romitted_event\x18\x04 \x01(\v2\r.bcr.v1.EventR\fomittedEvent\"o\n" +
+	"\romitted_event\x18\x04 \x01(\v2\r.bcr.v1.EventR\fomittedEvent\x12\x16\n" +
+	"\x06wallet\x18\x05 \x01(\tR\x06wallet\x12\x1c\n" +
+	"\ttimestamp\x18\x06 \x01(\x04R\ttimestamp\x12\x19\n" +
+	"\bchain_id\x18\a \x01(\x04R\achainId\x12\x1f\n" +
+	"\vis_borrower\x18\b \x01(\bR\n" +
+	"isBorrower\"o\n" +
 	"\x10RotationProposal\x12,\n" +
 	"\brotation\x18\x01 \x01(\v2\x10.bcr.v1.RotationR\brotation\x12-\n" +
 	"\acurrent\x18\x02 \x01(\v2\x13.bcr.v1.AttestorSetR\acurrent\"\xbb\x03\n" +
@@ -1236,12 +1285,13 @@ var file_bcr_cli_v1_cli_proto_goTypes = []any{
 	(*v1.Rotation)(nil),                 // 22: bcr.v1.Rotation
 	(*v1.EventProof)(nil),               // 23: bcr.v1.EventProof
 	(*v1.AbsenceProof)(nil),             // 24: bcr.v1.AbsenceProof
-	(*v1.Checkpoint)(nil),               // 25: bcr.v1.Checkpoint
-	(*v1.AttestorSet)(nil),              // 26: bcr.v1.AttestorSet
-	(*v1.GetReplicaStatusResponse)(nil), // 27: bcr.v1.GetReplicaStatusResponse
-	(*v1.GetRegistryResponse)(nil),      // 28: bcr.v1.GetRegistryResponse
-	(*v1.Health)(nil),                   // 29: bcr.v1.Health
-	(*v1.SourceDescriptor)(nil),         // 30: bcr.v1.SourceDescriptor
+	(*v1.Scope)(nil),                    // 25: bcr.v1.Scope
+	(*v1.Checkpoint)(nil),               // 26: bcr.v1.Checkpoint
+	(*v1.AttestorSet)(nil),              // 27: bcr.v1.AttestorSet
+	(*v1.GetReplicaStatusResponse)(nil), // 28: bcr.v1.GetReplicaStatusResponse
+	(*v1.GetRegistryResponse)(nil),      // 29: bcr.v1.GetRegistryResponse
+	(*v1.Health)(nil),                   // 30: bcr.v1.Health
+	(*v1.SourceDescriptor)(nil),         // 31: bcr.v1.SourceDescriptor
 }
 var file_bcr_cli_v1_cli_proto_depIdxs = []int32{
 	15, // 0: bcr.cli.v1.PolicyList.policies:type_name -> bcr.v1.Policy
@@ -1257,22 +1307,23 @@ var file_bcr_cli_v1_cli_proto_depIdxs = []int32{
 	22, // 10: bcr.cli.v1.EvidenceBundle.rotations:type_name -> bcr.v1.Rotation
 	23, // 11: bcr.cli.v1.EvidenceBundle.omission:type_name -> bcr.v1.EventProof
 	24, // 12: bcr.cli.v1.EvidenceBundle.absence:type_name -> bcr.v1.AbsenceProof
-	20, // 13: bcr.cli.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
-	25, // 14: bcr.cli.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
-	18, // 15: bcr.cli.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
-	22, // 16: bcr.cli.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
-	26, // 17: bcr.cli.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
-	10, // 18: bcr.cli.v1.AuditReport.state_hashes:type_name -> bcr.cli.v1.ReplicaStateHash
-	27, // 19: bcr.cli.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
-	11, // 20: bcr.cli.v1.ClusterStatus.replicas:type_name -> bcr.cli.v1.ReplicaReport
-	28, // 21: bcr.cli.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
-	29, // 22: bcr.cli.v1.ClusterStatus.health:type_name -> bcr.v1.Health
-	30, // 23: bcr.cli.v1.SourceReport.source:type_name -> bcr.v1.SourceDescriptor
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 13: bcr.cli.v1.EvidenceBundle.scope:type_name -> bcr.v1.Scope
+	20, // 14: bcr.cli.v1.EvidenceReport.claim:type_name -> bcr.v1.Claim
+	26, // 15: bcr.cli.v1.EvidenceReport.checkpoint:type_name -> bcr.v1.Checkpoint
+	18, // 16: bcr.cli.v1.EvidenceReport.omitted_event:type_name -> bcr.v1.Event
+	22, // 17: bcr.cli.v1.RotationProposal.rotation:type_name -> bcr.v1.Rotation
+	27, // 18: bcr.cli.v1.RotationProposal.current:type_name -> bcr.v1.AttestorSet
+	10, // 19: bcr.cli.v1.AuditReport.state_hashes:type_name -> bcr.cli.v1.ReplicaStateHash
+	28, // 20: bcr.cli.v1.ReplicaReport.status:type_name -> bcr.v1.GetReplicaStatusResponse
+	11, // 21: bcr.cli.v1.ClusterStatus.replicas:type_name -> bcr.cli.v1.ReplicaReport
+	29, // 22: bcr.cli.v1.ClusterStatus.registry:type_name -> bcr.v1.GetRegistryResponse
+	30, // 23: bcr.cli.v1.ClusterStatus.health:type_name -> bcr.v1.Health
+	31, // 24: bcr.cli.v1.SourceReport.source:type_name -> bcr.v1.SourceDescriptor
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_bcr_cli_v1_cli_proto_init() }
