@@ -18,11 +18,7 @@ var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 // The shell blocks of each page run as one script, in which every command must succeed.
 func TestDocumentedExamples(t *testing.T) {
-	for _, program := range []string{"bash", "curl", "jq"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip("the examples need", program)
-		}
-	}
+	skipWithoutShellTools(t)
 	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}, KeeperCount: 1})
 	require.NoError(t, cluster.WaitForSeries(t.Context()))
 	for page, expectedOutput := range map[string]string{
@@ -33,20 +29,39 @@ func TestDocumentedExamples(t *testing.T) {
 	} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
-			content, err := os.ReadFile(filepath.Join("../../docs", page))
-			require.NoError(t, err)
-			var script strings.Builder
-			for _, match := range shellBlockPattern.FindAllSubmatch(content, -1) {
-				script.Write(match[1])
-			}
-			shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script.String())
-			shell.Dir = t.TempDir()
-			shell.Env = append(devnettest.ListClientVariables(cluster), "PATH="+filepath.Dir(devnettest.BuildBinary(t))+":"+os.Getenv("PATH"))
-			output, err := shell.CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			require.Regexp(t, "(?s)"+expectedOutput, string(output))
+			runShellBlocks(t, page, devnettest.ListClientVariables(cluster), expectedOutput)
 		})
 	}
+}
+
+func TestDocumentedExamplesOfSeveralChains(t *testing.T) {
+	skipWithoutShellTools(t)
+	deployment := devnettest.StartChains(t, devnet.Config{ReplicaCount: 1, SourceArgs: []string{"--blocks=200"}, KeeperCount: 1}, "ethereum", "base")
+	variables := []string{"BCR_GENESIS=" + deployment.Path, "BCR_TOKEN_FILE=" + deployment.Clusters[0].Layout.OperatorTokenPath()}
+	runShellBlocks(t, "chains.md", variables, `Verdict +CLEAN.*ethereum: CLEAN.*base: CLEAN.*"VERDICT_KIND_CLEAN"`)
+}
+
+func skipWithoutShellTools(t *testing.T) {
+	for _, program := range []string{"bash", "curl", "jq"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip("the examples need", program)
+		}
+	}
+}
+
+func runShellBlocks(t *testing.T, page string, variables []string, expectedOutput string) {
+	content, err := os.ReadFile(filepath.Join("../../docs", page))
+	require.NoError(t, err)
+	var script strings.Builder
+	for _, match := range shellBlockPattern.FindAllSubmatch(content, -1) {
+		script.Write(match[1])
+	}
+	shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script.String())
+	shell.Dir = t.TempDir()
+	shell.Env = append(variables, "PATH="+filepath.Dir(devnettest.BuildBinary(t))+":"+os.Getenv("PATH"))
+	output, err := shell.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Regexp(t, "(?s)"+expectedOutput, string(output))
 }
 
 func TestEmptyClaimIsRefutedAtHeightsThatASeriesCovers(t *testing.T) {
