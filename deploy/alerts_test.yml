@@ -49,6 +49,7 @@ tests:
       - {series: bcr_raft_leader_id, values: "0x40"}
       - {series: bcr_bodies_missing, values: "1x40"}
       - {series: bcr_archive_lag_seconds, values: "0+60x40"}
+      - {series: bcr_archive_packs_damaged_total, values: "0x20 1x20"}
       - {series: bcr_disk_available_bytes, values: "50000000000x40"}
       - {series: bcr_tls_expiry_timestamp_seconds, values: "2500000x40"}
       - {series: bcr_snapshot_required_bytes, values: "45000000000x40"}
@@ -68,7 +69,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 24}]
+        exp_samples: [{labels: '{}', value: 25}]
 
   # The failure is at 0 s. The checkpoint's takes the longest to detect, 31 s, so the scrape at 40 s is the first to show it.
   - name: each failed link raises its alert within a minute

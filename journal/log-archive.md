@@ -29,6 +29,20 @@ On injected time, each of five replicas is stopped in turn, and a claim that is 
 With real processes, on a directory and on SeaweedFS, a cluster is restored to a commit index, extended, audited and archived into the same bucket, and its predecessor's epoch still restores.
 The lag under the book's load was not measured.
 
+## Eviction
+
+Only with `--allow-eviction`, the writer reads each uploaded pack back, and commits the end of that prefix. From then on the pack counts as one that was sealed from the archive:
+no replica copies it, waits for it or verifies it. So a rebuild, `cluster add`, `cluster remove` and `restore --keep-archive` no longer depend on the bytes of the history's packs.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When to verify | At once | Only when a disk needs the space: a rebuild would copy everything before that. |
+| What to delete | The oldest whole segment, once it is collected | Any segment: before the collection, one of its names could be sealed again under a later number, and then be absent from every replica. |
+| Packs that went straight to the archive | Left to the scrub | Reading them back: 250 MB/s on one follower at the peak, for packs of which no replica has a copy to evict |
+| Which bucket is read | That of the state's URL, whose index the command names | The writer's own, which is the previous one for a second after `set-archive` |
+
+The size of a pack from before rules version 5 is not in the table, so my first version would have read zero bytes of it from the archive. The test now evicts the packs of the v0.5.0 fixture.
+
 ## Seven years of the worst case, on paper
 
 | Item | Amount |
@@ -36,15 +50,16 @@ The lag under the book's load was not measured.
 | Packs | 37 TB in up to 110M objects |
 | Log, of which positions are nearly all | About 5 TB in 220M objects, one a second |
 | Checkpoints | As much as the log, which counts as at least 32 KiB a second: about 10 TB |
-| Requests | 2.5 writes and 5 reads a second |
-| A replica | All 37 TB, because nothing is evicted yet |
+| Requests | 2.5 writes and 5.5 reads a second, and 10 more reads for the scrub, whose pass then takes over 127 days |
+| A replica | 64 GiB of packs with eviction, 5 GB of their index, and **about 5 TB of state**, because the positions are not evicted |
 
 ## What remains
 
-- **Eviction.** The writer would read each pack back and propose `VerifiedPacks`, which apply already accepts. `packcore` would treat the packs through that number as `IsArchived`, and delete
-  closed segments that hold only those, oldest first, beyond a limit. The positions, 5 TB of the state, would need the same for `appendlog` segments.
-- **A restore copies every pack** before the cluster starts. To serve sooner, `BeginEpoch` must keep the archive and mark the restored packs as archived, which is eviction.
+- **The state is not evicted.** Seven years on a disk of 1 TB need the closed segments of `positions` in the archive too. Apply reads only those of open claims, and of a claim that late evidence names.
+  Each replica's segments differ in their first sequence, so the unit would be a range of sequences.
+- No run has had a history of ten times `--pack-cache-bytes`. The deletion is tested only in `packstore` and `packcore`, and neither the simulation nor the harness has the archive's faults.
 - A checkpoint starts again after a change of the writer, which matters from about 100 GB of state.
-- A restored cluster uploads every pack again, although the archive has them.
-- A pack that every replica has lost stops the upload, and the alert fires. A backup fails on it too.
-- Nothing reads the objects back. A scrub of the archive belongs with eviction.
+- After a restore without `--keep-archive`, the new epoch uploads every pack again.
+- A pack that every replica has lost before its upload stops the upload, and the alert fires. A backup fails on it too.
+- The scrub reads only packs. A damaged log object or checkpoint shows only in a restore.
+- `bcr cluster status` does not show the lag.

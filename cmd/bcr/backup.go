@@ -107,6 +107,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.Uint64Var(&config.Point.Epoch, "from-epoch", 0, "registry `epoch` to read from the archive (default: its newest)")
 	flags.Uint64Var(&config.Point.CommitIndex, "commit-index", 0, "last commit `index` to restore from the archive (default: its last)")
 	flags.StringVar(&pointTime, "time", "", "restore the archive as of this RFC 3339 `time`, to the second")
+	flags.BoolVar(&config.KeepArchive, "keep-archive", false, "make the new cluster continue with the archive, and copy no evicted pack")
 	command.MarkFlagsMutuallyExclusive("commit-index", "time")
 	requireFlags(command, "dir")
 	serializeCommands(&config.Layout, command)
@@ -123,8 +124,8 @@ func selectRestoreInput(config *backup.RestoreConfig, argument, pointTime string
 	switch {
 	case strings.Contains(argument, "://"):
 		config.ArchiveURL = argument
-	case config.Point != logarchive.RestorePoint{}:
-		return errors.New("--from-epoch, --commit-index and --time need the URL of an archive, because a backup file has only one commit position")
+	case config.Point != logarchive.RestorePoint{} || config.KeepArchive:
+		return errors.New("--from-epoch, --commit-index, --time and --keep-archive need the URL of an archive in place of a backup file")
 	default:
 		config.Path = argument
 	}

@@ -113,3 +113,18 @@ func TestClaimsInS3AreReadableFromEveryReplica(t *testing.T) {
 		require.NotContains(t, string(output), archivetest.SecretKey)
 	}
 }
+
+func TestReplicaThatCannotReadS3StaysALearner(t *testing.T) {
+	url, c := archivetest.RequireS3URL(t), startCluster(t)
+	require.NoError(t, getError(c.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: url})))
+	t.Setenv("AWS_CA_BUNDLE", filepath.Join(t.TempDir(), "absent")) // TestMain resets the credentials.
+	added, err := c.AddReplica()
+	require.NoError(t, err)
+	request := &bcrv1.AddReplicaRequest{Replica: &bcrv1.Replica{Id: added.ID, PeerAddress: added.PeerAddress, ClientUrl: added.ClientURL}}
+	require.ErrorContains(t, getError(c.admin.AddReplica(t.Context(), request)), "until it can read the archive")
+
+	added.Kill()
+	t.Setenv("AWS_CA_BUNDLE", "")
+	require.NoError(t, added.Start())
+	require.NoError(t, getError(c.admin.AddReplica(t.Context(), request)))
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/rpc/httpserver"
 	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
@@ -18,6 +19,9 @@ import (
 
 // DefaultUploadMemoryBytes is the default of Config.UploadMemoryBytes.
 const DefaultUploadMemoryBytes = 256 << 20
+
+// DefaultPackCacheBytes is the default of Config.PackCacheBytes.
+const DefaultPackCacheBytes = packcore.DefaultCacheBytes
 
 const minUploadMemoryBytes = 1 << 20
 
@@ -36,6 +40,7 @@ type Config struct {
 	// SourceURLs serve header chunks. Without any, the replica copies them from its peers.
 	SourceURLs        []string
 	UploadMemoryBytes int
+	PackCacheBytes    uint64
 	ElectionTimeout   time.Duration
 
 	// Sources are used in addition to SourceURLs.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -80,5 +81,49 @@ func TestArchiveReportsAnOutageAndCatchesUp(t *testing.T) {
 		require.NoError(t, os.Remove(packs[0]))
 		_, err = c.restoreArchive(url)
 		require.ErrorContains(t, err, fmt.Sprint(filepath.Base(packs[0]), " in the archive"))
+	})
+}
+
+// replaceDisk returns once the replica at urls[index] is ready again.
+func (c *memoryCluster) replaceDisk(index int) {
+	c.stopReplica[index]()
+	require.NoError(c.t, c.fileSystems[index].RemoveAll(provision.GetDataDirectory(c.configs[index].DataDirectory)))
+	c.startReplica[index]()
+	c.waitUntil(func() bool {
+		return getError(c.newDirectClient(index).GetSupply(c.t.Context(), &bcrv1.GetSupplyRequest{})) == nil
+	})
+}
+
+func TestVerifiedPacksOutlastEveryDiskAndNoRebuildCopiesThem(t *testing.T) {
+	const verificationTimeout = 30 * time.Second
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory := t.TempDir()
+		setArchive := func(allowsEviction bool) {
+			require.NoError(t, getError(c.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: "file://" + directory, AllowsEviction: allowsEviction})))
+			time.Sleep(verificationTimeout)
+		}
+		var claimIDs []string
+		for range 3 {
+			claimIDs = append(claimIDs, c.sealClaim(c.draftClaim(largestHistory)).GetClaimId())
+		}
+		setArchive(false)
+		c.replaceDisk(0)
+		c.waitUntil(func() bool { return c.getMetric("bcr_bodies_fetched_total") == 3 })
+
+		// The verification must repair these before the replicas rely on them.
+		packs, err := filepath.Glob(filepath.Join(directory, "*/packs/*/*"))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(os.Remove(packs[0]), os.Truncate(packs[1], 100)))
+		setArchive(true)
+		for index := range c.urls {
+			c.replaceDisk(index)
+		}
+		for index, url := range c.urls {
+			c.requireReadable(c.newDirectClient(index), claimIDs)
+			require.Zero(t, c.readMetric(c.httpClient, url, "bcr_bodies_fetched_total"))
+		}
+		report, err := c.restoreArchive("file://" + directory)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, report.GetClaimCount())
 	})
 }

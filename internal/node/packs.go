@@ -24,7 +24,7 @@ func (n *node) openPacks() error {
 	n.archive = &archive.Client{RegistryID: registryID}
 	n.packs = packs.NewService(packs.Config{
 		Store: store, State: packcore.RegistryState{Store: n.state, RegistryID: registryID}, Host: packHost{n}, Transport: n.transport, Archive: n.archive,
-		Logger: n.config.Logger, Metrics: n.metrics,
+		CacheBytes: n.config.PackCacheBytes, Logger: n.config.Logger, Metrics: n.metrics,
 	})
 	n.closers = append(n.closers, store, n.packs)
 	n.packWriter = packs.NewWriter(packs.WriterConfig{Transport: n.transport, Local: n.packs, Archive: n.archive, Logger: n.config.Logger, Metrics: n.metrics})

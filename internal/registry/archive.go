@@ -13,7 +13,7 @@ type Archive struct {
 	AllowsEviction bool
 	// URLIndex is the commit index at which URL was set.
 	URLIndex CommitIndex
-	// Every pack through VerifiedPackNumber has been read back from the archive.
+	// Every pack through VerifiedPackNumber was sealed from the archive or has been read back from it.
 	VerifiedPackNumber PackNumber
 }
 
@@ -29,7 +29,7 @@ func EncodeSetArchive(url string, allowsEviction bool) []byte {
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SetArchive{SetArchive: archive}})
 }
 
-// EncodeVerifiedPacks returns the command that records that every pack through number has been read back from the archive with urlIndex.
+// EncodeVerifiedPacks returns the command that records that the archive with urlIndex has every pack through number, which the replicas may then evict.
 func EncodeVerifiedPacks(urlIndex CommitIndex, number PackNumber) []byte {
 	verified := &registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number)}
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_VerifiedPacks{VerifiedPacks: verified}})
@@ -57,8 +57,8 @@ func (t *transaction) applySetArchive(archive *registrypb.Archive) error {
 func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) error {
 	number := PackNumber(verified.GetThroughNumber())
 	switch {
-	case t.settings.Archive == nil || verified.GetArchiveIndex() != t.settings.Archive.GetUrlIndex():
-		return apierror.New(apierror.FailedPrecondition, "the archive of commit index %d is not the current one", verified.GetArchiveIndex())
+	case !t.settings.Archive.GetAllowsEviction() || verified.GetArchiveIndex() != t.settings.Archive.GetUrlIndex():
+		return apierror.New(apierror.FailedPrecondition, "the archive of commit index %d has been replaced or allows no eviction", verified.GetArchiveIndex())
 	case number > t.GetPackCount():
 		return apierror.New(apierror.FailedPrecondition, "pack %d does not exist; the pack count is %d", number, t.GetPackCount())
 	case number > t.settings.ArchivedThroughPack:

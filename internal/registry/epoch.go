@@ -10,6 +10,15 @@ import (
 // commit index stays. Watermarks return to 0, and the window of every open claim starts again. The backup had every
 // pack, so the state no longer has an archive. With shouldFreeze, the epoch begins frozen.
 func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
+	return s.beginEpoch(epoch, shouldFreeze, false)
+}
+
+// BeginEpochWithArchive is BeginEpoch for a restore that copies no archived pack, so the state keeps its archive.
+func (s *Store) BeginEpochWithArchive(epoch uint64, shouldFreeze bool) error {
+	return s.beginEpoch(epoch, shouldFreeze, true)
+}
+
+func (s *Store) beginEpoch(epoch uint64, shouldFreeze, keepsArchive bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
 	defer txn.discardWrites()
 	if epoch <= txn.settings.Epoch {
@@ -19,7 +28,9 @@ func (s *Store) BeginEpoch(epoch uint64, shouldFreeze bool) error {
 	edited.Epoch, edited.Frozen = epoch, edited.Frozen || shouldFreeze
 	edited.Watermarks, edited.SeriesWatermarks = make([]uint64, len(edited.Watermarks)), nil
 	edited.AwaitsCheckpoint = true
-	edited.Archive, edited.ArchivedThroughPack, edited.HasArchivedPack, edited.RestoredPackCount = nil, 0, false, txn.GetPackCount()
+	if !keepsArchive {
+		edited.Archive, edited.ArchivedThroughPack, edited.HasArchivedPack, edited.RestoredPackCount = nil, 0, false, txn.GetPackCount()
+	}
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs
 	txn.resetQueue()

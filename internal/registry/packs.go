@@ -14,7 +14,7 @@ type Pack struct {
 	Size   uint32
 	// FirstSequence is that of its first sealed claim.
 	FirstSequence Sequence
-	// IsArchived reports that the pack was sealed from the archive, so the replicas may lack it.
+	// IsArchived reports that the pack was sealed from the archive or has been read back from it, so the replicas may lack it.
 	IsArchived bool
 	// MembersRoot is set only for the external body of a claim of rules versions 0 to 4. Name is then the claim id, and Size is 0.
 	MembersRoot common.Hash
@@ -88,7 +88,8 @@ func (v *View) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ 
 		}
 		packs = append(packs, Pack{
 			Number: number, Name: common.Hash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),
-			IsArchived: stored.GetIsArchived() && number > v.settings.RestoredPackCount, MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
+			IsArchived:  stored.GetIsArchived() && number > v.settings.RestoredPackCount || number <= v.settings.ArchivedThroughPack,
+			MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
 		})
 	}
 	return packs, nil

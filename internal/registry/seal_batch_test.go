@@ -89,6 +89,7 @@ func TestArchivedPackNeedsTheCurrentArchiveAndThenFixesItsURL(t *testing.T) {
 	replacedIndex := state.MustApply(registry.EncodeSetArchive("file:///replaced", true)).CommitIndex
 	urlIndex := state.MustApply(registry.EncodeSetArchive("file:///current", false)).CommitIndex
 	requireRefusal(t, apierror.StaleSeal, sealFromArchive(urlIndex))
+	requireRefusal(t, apierror.FailedPrecondition, state.Apply(registry.EncodeVerifiedPacks(urlIndex, 0)))
 	state.MustApply(registry.EncodeSetArchive("file:///current", true))
 	requireRefusal(t, apierror.StaleSeal, sealFromArchive(replacedIndex))
 	require.Nil(t, sealFromArchive(urlIndex).Err)

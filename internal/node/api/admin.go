@@ -67,7 +67,12 @@ func (s *adminService) AddReplica(ctx context.Context, request *bcrv1.AddReplica
 		return nil, err
 	}
 	member := replica.Member{ID: added.ID, PeerAddress: added.PeerAddress, ClientURL: added.ClientURL}
-	commitIndex, err := s.config.Replica.AddMember(ctx, member, s.createPrecondition(id))
+	commitIndex, err := s.config.Replica.AddMember(ctx, member, func(ctx context.Context) error {
+		if err := s.createPrecondition(id)(ctx); err != nil {
+			return err
+		}
+		return s.checkLearnerReadsArchive(ctx, member.ID)
+	})
 	if err == nil {
 		err = s.certifier.AddSigner(ctx, id, added.ID)
 	}

@@ -70,6 +70,26 @@ func (s *adminService) initializeArchive(ctx context.Context, url string) error 
 	return bucket.Initialize(ctx)
 }
 
+// checkLearnerReadsArchive fails if replicaID is a learner that cannot read the archive although this replica can. An outage of the
+// archive thus delays no replacement.
+func (s *adminService) checkLearnerReadsArchive(ctx context.Context, replicaID uint64) error {
+	current, err := readConsistent(ctx, s.backend, nil, func(view *registry.View) (registry.Archive, error) { return view.GetArchive(), nil })
+	if member, _ := s.config.Replica.GetStatus().Membership.FindMember(replicaID); err != nil || current.URL == "" || !member.Learner {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
+	defer cancel()
+	request := []byte(archive.MarkerKey + " " + current.URL)
+	_, learnerErr := s.config.Transport.Call(ctx, replicaID, lanes.Forward, methodReadProbe, request)
+	if learnerErr == nil {
+		return nil
+	}
+	if _, err := s.handleReadProbe(ctx, 0, request); err == nil {
+		return apierror.New(apierror.FailedPrecondition, "replica %d stays a learner until it can read the archive: %v", replicaID, learnerErr)
+	}
+	return nil
+}
+
 func (s *adminService) handleReadProbe(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

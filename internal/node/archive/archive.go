@@ -28,7 +28,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 )
 
-const markerKey = "registry"
+// MarkerKey is that of the object that Initialize writes.
+const MarkerKey = "registry"
 
 // ErrNotFound means that the archive answered, and has no such object.
 var ErrNotFound = errors.New("the archive has no such object")
@@ -100,7 +101,7 @@ func Open(ctx context.Context, urlText string, registryID common.Hash) (*Bucket,
 
 // Initialize writes the marker. Call it only once every replica is known to reach these objects.
 func (b *Bucket) Initialize(ctx context.Context) error {
-	return b.Put(ctx, markerKey, []byte("This prefix holds the archive of a bcr registry. Its objects may be the only copies.\n"))
+	return b.Put(ctx, MarkerKey, []byte("This prefix holds the archive of a bcr registry. Its objects may be the only copies.\n"))
 }
 
 // Put returns nil once the object is durable. An existing one is replaced atomically.
@@ -134,7 +135,7 @@ func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
 		return nil, err
 	})
 	if err == nil {
-		err = b.checkMount(ctx, markerKey, key) // The file system may also have returned since the write.
+		err = b.checkMount(ctx, MarkerKey, key) // The file system may also have returned since the write.
 	}
 	return describeFailure("write", key, err)
 }
@@ -165,8 +166,8 @@ func (b *Bucket) Get(ctx context.Context, key string, offset, size int64) ([]byt
 		defer reader.Close()
 		return io.ReadAll(io.LimitReader(reader, size))
 	})
-	if gcerrors.Code(err) == gcerrors.NotFound && key != markerKey {
-		err = cmp.Or(b.checkMount(ctx, markerKey), err)
+	if gcerrors.Code(err) == gcerrors.NotFound && key != MarkerKey {
+		err = cmp.Or(b.checkMount(ctx, MarkerKey), err)
 	}
 	return content, describeFailure("read", key, err)
 }
@@ -238,7 +239,7 @@ func (c *Client) GetBucket(ctx context.Context, urlText string) (*Bucket, error)
 		}
 		bucket.checksMount = bucket.directory != ""
 	}
-	if _, err := bucket.Get(ctx, markerKey, 0, 1); err != nil {
+	if _, err := bucket.Get(ctx, MarkerKey, 0, 1); err != nil {
 		return nil, fmt.Errorf("this host does not reach the archive that bcr cluster set-archive initialized: %w", err)
 	}
 	c.current.Store(bucket)

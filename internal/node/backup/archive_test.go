@@ -2,10 +2,13 @@ package backup_test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -23,13 +26,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func (c *testCluster) prepareRestore(url string) backup.RestoreConfig {
+	layout := provision.Layout(c.t.TempDir())
+	_, err := provision.InitializeCluster(layout, provision.Config{Source: c.Genesis.Source, Attestors: c.Genesis.Attestors, Replicas: c.Genesis.Replicas, Limits: claim.DefaultLimits()})
+	assert.NoError(c.t, err)
+	return backup.RestoreConfig{ArchiveURL: url, Published: c.Genesis, Layout: layout, Epoch: 1 << 40, FirstReplicaOnly: true}
+}
+
 // waitUntilArchived returns the commit index of a restore that has claimCount claims.
 func (c *testCluster) waitUntilArchived(url string, claimCount uint64) (commitIndex uint64) {
 	require.EventuallyWithT(c.t, func(attempt *assert.CollectT) {
-		layout := provision.Layout(c.t.TempDir())
-		_, err := provision.InitializeCluster(layout, provision.Config{Source: c.Genesis.Source, Attestors: c.Genesis.Attestors, Replicas: c.Genesis.Replicas, Limits: claim.DefaultLimits()})
-		require.NoError(attempt, err)
-		report, err := backup.Restore(c.t.Context(), backup.RestoreConfig{ArchiveURL: url, Published: c.Genesis, Layout: layout, Epoch: 1 << 40, FirstReplicaOnly: true})
+		report, err := backup.Restore(c.t.Context(), c.prepareRestore(url))
 		require.NoError(attempt, err)
 		require.Equal(attempt, claimCount, report.GetClaimCount())
 		commitIndex = report.GetCommitIndex()
@@ -81,4 +88,28 @@ func TestRestoreFromADirectoryArchive(t *testing.T) {
 func TestRestoreFromS3(t *testing.T) {
 	t.Parallel()
 	requireRestoreFromArchive(t, archivetest.RequireS3URL(t))
+}
+
+// The fixture's packs are those of a release without packs, whose sizes the table lacks.
+func TestRestoreThatKeepsTheArchiveCopiesNoEvictedPack(t *testing.T) {
+	t.Parallel()
+	const release = "v0.5.0"
+	url, original := "file://"+t.TempDir(), startFixture(t, filepath.Join("testdata", release))
+	original.runAsOperator(new(bcrv1.SetArchiveResponse), "cluster", "set-archive", "--allow-eviction", url)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		config := original.prepareRestore(url)
+		config.KeepArchive = true
+		_, err := backup.Restore(t.Context(), config)
+		require.NoError(attempt, err)
+		segments, err := filepath.Glob(filepath.Join(provision.GetDataDirectory(config.Layout.ReplicaDirectory(1)), "bodies/*.bodies"))
+		require.NoError(attempt, err)
+		require.Empty(attempt, segments)
+	}, 2*time.Minute, time.Second)
+
+	successor := original.initializeSuccessor()
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", successor.Directory, "--genesis", original.Layout.GenesisPath(), "--keep-archive", url)
+	replicaDirectory := provision.Layout(successor.Directory).ReplicaDirectory(1)
+	require.NoError(t, backup.AcceptRestoredFiles(vfs.Default, replicaDirectory))
+	require.NoError(t, os.CopyFS(filepath.Join(provision.GetDataDirectory(replicaDirectory), "headers"), os.DirFS(filepath.Join("testdata", release, "data/headers"))))
+	requireFixtureContent(t, release, startCluster(t, successor))
 }

@@ -41,6 +41,8 @@ type RestoreConfig struct {
 	// ArchiveURL replaces Path. Published then names the registry, and Point selects the commit position.
 	ArchiveURL string
 	Point      logarchive.RestorePoint
+	// KeepArchive makes the new cluster continue with that archive, and leaves the evicted packs there.
+	KeepArchive bool
 	// Layout is a cluster directory from bcr init whose replicas have never run.
 	Layout provision.Layout
 	// Epoch is the new registry epoch. It must be above every epoch that the registry has ever had.
@@ -184,12 +186,7 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 	if err := state.RestoreSnapshot(stream); err != nil {
 		return err
 	}
-	if r.archive != nil {
-		if err := r.archive.ReplayLog(ctx, state, r.ReportProgress); err != nil {
-			return err
-		}
-	}
-	if err := state.BeginEpoch(r.Epoch, r.Freeze); err != nil {
+	if err := r.beginEpoch(ctx, state); err != nil {
 		return err
 	}
 	view, err := state.View()
@@ -209,6 +206,27 @@ func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err 
 		return errors.Join(errors.New("backup does not end after its last pack"), err)
 	}
 	return nil
+}
+
+// beginEpoch first applies the archived log, if there is one.
+func (r *restoration) beginEpoch(ctx context.Context, state *registry.Store) error {
+	if r.archive != nil {
+		if err := r.archive.ReplayLog(ctx, state, r.ReportProgress); err != nil {
+			return err
+		}
+	}
+	if r.archive == nil || !r.KeepArchive {
+		return state.BeginEpoch(r.Epoch, r.Freeze)
+	}
+	view, err := state.View()
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	if url := view.GetArchive().URL; url != r.ArchiveURL {
+		return fmt.Errorf("--keep-archive needs the URL that the registry had at that commit position, which is %q", url)
+	}
+	return state.BeginEpochWithArchive(r.Epoch, r.Freeze)
 }
 
 func (r *restoration) readHeader(stream io.Reader) error {
@@ -253,6 +271,9 @@ func (r *restoration) restorePacks(ctx context.Context, stream io.Reader, state 
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(packWriterCount)
 	err = visitPacks(view, func(pack registry.Pack) error {
+		if pack.IsArchived {
+			return nil
+		}
 		getContent, err := r.preparePack(ctx, stream, pack)
 		if err != nil {
 			return err

@@ -40,6 +40,7 @@ type Replica interface {
 	WaitLinearizable(context.Context) (statemachine.CommitIndex, error)
 	ReadCommitted(ctx context.Context, afterIndex uint64) (*pb.LogChunk, error)
 	RetainLog(afterIndex uint64)
+	Propose(ctx context.Context, priority core.Priority, command []byte) (any, error)
 }
 
 // Config configures an Archiver. MinReplayBytes and Metrics are optional.
@@ -60,7 +61,7 @@ type Config struct {
 // Archiver runs on every replica and polls the head. One of them, if possible a follower, is the writer. The choice needs no
 // consensus, because the objects of two writers never conflict.
 type Archiver struct {
-	config     Config
+	shared
 	codec      *codec
 	failureLog rate.Sometimes
 	// restorableMs is head.RestorableMs, or the first poll if that is 0. It is 0 without an archive.
@@ -75,6 +76,12 @@ type Archiver struct {
 	upload *upload
 }
 
+// shared is the immutable part of an Archiver that its uploads use.
+type shared struct {
+	config       Config
+	damagedPacks prometheus.Counter
+}
+
 type target struct {
 	url   string
 	epoch uint64
@@ -83,7 +90,10 @@ type target struct {
 // New returns an Archiver, which does nothing while the registry has no archive.
 func New(config Config) *Archiver {
 	config.MinReplayBytes = cmp.Or(config.MinReplayBytes, defaultMinReplayBytes)
-	a := &Archiver{config: config, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	damagedPacks := promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "bcr_archive_packs_damaged_total", Help: "Packs that this replica has found missing or damaged in the archive.",
+	})
+	a := &Archiver{shared: shared{config, damagedPacks}, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bcr_archive_lag_seconds", Help: "Age of the last commit position that can be restored from the archive, or 0 without an archive.",
 	}, func() float64 { return a.GetLag().Seconds() })
@@ -166,7 +176,7 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 	case a.upload != nil && a.upload.shouldYield(status, stored.WriterID):
 		a.stopUpload()
 	case a.upload == nil && status.Refusal == nil && time.Since(a.changeTime) > getTakeoverDelay(status, stored.WriterID):
-		a.upload = startUpload(ctx, &a.config, store, stored, status)
+		a.upload = startUpload(ctx, &a.shared, store, stored, status)
 	}
 	if a.upload == nil {
 		return nil

@@ -1,4 +1,5 @@
 // Package logarchive keeps the committed log, checkpoints of the state and every pack in the archive, and reads them for a restore.
+// It also reads the packs back, before the replicas may evict them and again in a scrub.
 //
 // Each registry epoch has these objects below epochs/EPOCH/, so a cluster that was left running overwrites nothing of a later one:
 //
@@ -113,6 +114,9 @@ type head struct {
 	ReplayBytes     uint64          `json:"replay_bytes"`
 	// RestorableMs is the time of the last position that a restore can reach.
 	RestorableMs int64 `json:"restorable_ms"`
+	// The pass of the scrub that began at ScrubStartMs has checked the packs through ScrubbedNumber.
+	ScrubbedNumber registry.PackNumber `json:"scrubbed_number"`
+	ScrubStartMs   int64               `json:"scrub_start_ms"`
 }
 
 // isLogRestorable reports whether a checkpoint leads to LogEnd.
@@ -155,20 +159,23 @@ func repeatRequest(ctx context.Context, request func(context.Context) error) (er
 }
 
 func (s epochStore) putObject(ctx context.Context, key string, content []byte) error {
-	compressed := s.codec.encoder.EncodeAll(content, nil)
-	return repeatRequest(ctx, func(ctx context.Context) error { return s.bucket.Put(ctx, s.getPrefix()+key, compressed) })
+	return putBytes(ctx, s.bucket, s.getPrefix()+key, s.codec.encoder.EncodeAll(content, nil))
 }
 
-func (s epochStore) getBytes(ctx context.Context, fullKey string, maxSize int64) (content []byte, _ error) {
+func putBytes(ctx context.Context, bucket *archive.Bucket, fullKey string, content []byte) error {
+	return repeatRequest(ctx, func(ctx context.Context) error { return bucket.Put(ctx, fullKey, content) })
+}
+
+func getBytes(ctx context.Context, bucket *archive.Bucket, fullKey string, maxSize int64) (content []byte, _ error) {
 	err := repeatRequest(ctx, func(ctx context.Context) (err error) {
-		content, err = s.bucket.Get(ctx, fullKey, 0, maxSize)
+		content, err = bucket.Get(ctx, fullKey, 0, maxSize)
 		return err
 	})
 	return content, err
 }
 
 func (s epochStore) getObject(ctx context.Context, key string) ([]byte, error) {
-	compressed, err := s.getBytes(ctx, s.getPrefix()+key, maxObjectBytes)
+	compressed, err := getBytes(ctx, s.bucket, s.getPrefix()+key, maxObjectBytes)
 	if err != nil {
 		return nil, err
 	}

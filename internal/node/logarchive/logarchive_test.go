@@ -94,13 +94,13 @@ func newArchive(t *testing.T) *testArchive {
 }
 
 func (a *testArchive) uploadLog(log *testLog) {
-	u := &upload{store: a.store, head: a.head, tasks: new(errgroup.Group), config: &Config{
+	u := &upload{store: a.store, head: a.head, tasks: new(errgroup.Group), shared: &shared{config: Config{
 		Replica: log, GetView: log.state.View, MinReplayBytes: a.minReplayBytes, Logger: slog.New(slog.DiscardHandler),
 		WriteCheckpoint: func(writer io.Writer, view *registry.View) error {
 			require.NoError(a.t, view.WriteSnapshot(writer))
 			return a.checkpointErr
 		},
-	}}
+	}}}
 	require.NoError(a.t, u.uploadNewestView(a.t.Context()))
 	require.ErrorIs(a.t, u.tasks.Wait(), a.checkpointErr)
 	a.head = u.getHead()

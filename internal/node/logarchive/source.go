@@ -225,5 +225,5 @@ func (s *Source) applyChunk(machine statemachine.StateMachine, position raftlog.
 
 // GetPack returns the object of pack, which the caller verifies.
 func (s *Source) GetPack(ctx context.Context, pack registry.Pack) ([]byte, error) {
-	return s.store.getBytes(ctx, archive.GetPackKey(pack.Name), packcodec.MaxBytes)
+	return getBytes(ctx, s.store.bucket, archive.GetPackKey(pack.Name), packcodec.MaxBytes)
 }

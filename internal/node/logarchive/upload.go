@@ -28,7 +28,7 @@ const (
 
 // upload is one replica's period as the writer. It ends at its first failure, so that another replica can try.
 type upload struct {
-	config         *Config
+	*shared
 	store          epochStore
 	replicaID      uint64
 	beganAsLeader  bool
@@ -44,9 +44,9 @@ type upload struct {
 	head  head
 }
 
-func startUpload(ctx context.Context, config *Config, store epochStore, stored head, status core.Status) *upload {
-	config.Logger.Info("archiving the log", "after_index", stored.LogEnd.Index, "after_pack", stored.PackNumber)
-	u := &upload{config: config, store: store, replicaID: status.ID, beganAsLeader: status.LeaderID == status.ID, done: make(chan struct{}), head: stored}
+func startUpload(ctx context.Context, common *shared, store epochStore, stored head, status core.Status) *upload {
+	common.config.Logger.Info("archiving the log", "after_index", stored.LogEnd.Index, "after_pack", stored.PackNumber)
+	u := &upload{shared: common, store: store, replicaID: status.ID, beganAsLeader: status.LeaderID == status.ID, done: make(chan struct{}), head: stored}
 	ctx, u.cancel = context.WithCancel(ctx)
 	u.tasks, ctx = errgroup.WithContext(ctx)
 	u.tasks.Go(func() error {
@@ -60,6 +60,8 @@ func startUpload(ctx context.Context, config *Config, store epochStore, stored h
 			}
 		}
 	})
+	u.tasks.Go(func() error { return u.repeatTask(ctx, "verify", u.verifyPacks) })
+	u.tasks.Go(func() error { return u.repeatTask(ctx, "scrub", u.scrubPack) })
 	go func() {
 		defer close(u.done)
 		u.err = u.tasks.Wait()
@@ -181,9 +183,7 @@ func (u *upload) uploadPack(ctx context.Context, pack registry.Pack) error {
 	if err != nil {
 		return fmt.Errorf("pack %d: %w", pack.Number, err)
 	}
-	return repeatRequest(ctx, func(ctx context.Context) error {
-		return u.store.bucket.Put(ctx, archive.GetPackKey(pack.Name), content)
-	})
+	return putBytes(ctx, u.store.bucket, archive.GetPackKey(pack.Name), content)
 }
 
 // uploadLog writes the entries after the position after and through last. isContinued is false if the replica's log lacks after.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -90,7 +91,8 @@ func (s *Service) readArchive(ctx context.Context, pack registry.Pack, selected 
 	if err != nil {
 		return nil, err
 	}
-	return bucket.Get(ctx, archive.GetPackKey(pack.Name), int64(selected.Offset), int64(selected.Size))
+	size := cmp.Or(selected.Size, packcodec.MaxBytes) // The table lacks that of a legacy pack.
+	return bucket.Get(ctx, archive.GetPackKey(pack.Name), int64(selected.Offset), int64(size))
 }
 
 // IsIndexing reports whether a read has failed while a replica was still indexing its segments, which ends by itself. It compares

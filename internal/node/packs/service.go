@@ -51,15 +51,16 @@ type Host interface {
 	CheckReserveSpace(pendingBytes uint64) error
 }
 
-// Config configures a Service. Timeout, StallTimeout, Logger and Metrics are optional.
+// Config configures a Service. Timeout, CacheBytes, StallTimeout, Logger and Metrics are optional.
 type Config struct {
 	Store     *packstore.Store
 	State     packcore.State
 	Host      Host
 	Transport *transport.Transport
 	Archive   *archive.Client
-	// Timeout is as in packcore.Config.
-	Timeout time.Duration
+	// Timeout and CacheBytes are as in packcore.Config.
+	Timeout    time.Duration
+	CacheBytes uint64
 	// StallTimeout is how long WaitComplete waits for replicas that are unreachable or cannot copy the log or a pack.
 	StallTimeout time.Duration
 	Logger       *slog.Logger
@@ -86,6 +87,7 @@ func NewService(config Config) *Service {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.core = packcore.New(packcore.Config{
 		ID: config.Transport.ID(), Store: config.Store, State: config.State, Environment: environment{config.Host, s}, Timeout: config.Timeout, Logger: config.Logger,
+		CacheBytes: config.CacheBytes,
 	})
 	for priority, method := range putMethods {
 		config.Transport.HandleMemberCall(method, func(ctx context.Context, _ uint64, request []byte) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,6 +49,8 @@ type auditor struct {
 	// initialClaimCount is the registry's claim count at the start.
 	initialClaimCount uint64
 	hasSeenSignature  bool
+	// hasUnreadableBody ends the retries of later bodies, each of which would take the client's timeout while an archive is down.
+	hasUnreadableBody atomic.Bool
 
 	violationsMutex sync.Mutex
 	report          *cliv1.AuditReport

@@ -63,10 +63,20 @@ const indexingRetryDelay = 50 * time.Millisecond
 // readBody waits while a replica is indexing its segments. After a failure it asks
 // each replica directly, because the error of a.registry is that of its last attempt, which may have gone to a stopped one.
 func (a *auditor) readBody(ctx context.Context, request *bcrv1.GetBodyRequest) (*bcrv1.GetBodyResponse, error) {
+	if a.hasUnreadableBody.Load() {
+		if response, err := a.askEachReplica(ctx, request, errNoAnswer); !errors.Is(err, errNoAnswer) {
+			return response, err
+		}
+	}
 	response, err := a.registry.GetBody(ctx, request)
 	if !apierror.IsRetryable(err) {
 		return response, err
 	}
+	return a.askEachReplica(ctx, request, err)
+}
+
+// askEachReplica returns the first body, or else the first refusal. If no replica answers, it wraps err.
+func (a *auditor) askEachReplica(ctx context.Context, request *bcrv1.GetBodyRequest, err error) (*bcrv1.GetBodyResponse, error) {
 	hasAnswer := false
 	for _, replicaURL := range a.config.Client.ReplicaURLs {
 		response, replicaErr := a.searchBody(ctx, replicaURL, request)
@@ -80,6 +90,7 @@ func (a *auditor) readBody(ctx context.Context, request *bcrv1.GetBodyRequest) (
 	if !hasAnswer {
 		return nil, fmt.Errorf("%w: %w", errNoAnswer, err)
 	}
+	a.hasUnreadableBody.Store(true)
 	return nil, err
 }
 

@@ -46,10 +46,12 @@ type testCluster struct {
 	events   []testEvent
 	replicas map[uint64]*testReplica
 
-	logID      uint64
-	packs      []registry.Pack
-	extraIndex statemachine.CommitIndex
-	claimCount uint64
+	logID          uint64
+	packs          []registry.Pack
+	extraIndex     statemachine.CommitIndex
+	claimCount     uint64
+	archivedNumber registry.PackNumber
+	allowsEviction bool
 }
 
 type testEvent struct {
@@ -143,7 +145,7 @@ func (c *testCluster) getAppliedIndex() statemachine.CommitIndex {
 }
 
 func (c *testCluster) GetProgress() (Progress, error) {
-	return Progress{LogID: c.logID, AppliedIndex: c.getAppliedIndex(), PackCount: registry.PackNumber(len(c.packs))}, nil
+	return Progress{LogID: c.logID, AppliedIndex: c.getAppliedIndex(), PackCount: registry.PackNumber(len(c.packs)), ArchivedNumber: c.archivedNumber, AllowsEviction: c.allowsEviction}, nil
 }
 
 func (c *testCluster) ListPacks(after registry.PackNumber, maxCount int) ([]registry.Pack, error) {

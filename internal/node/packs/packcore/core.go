@@ -9,6 +9,7 @@
 //   - A seal names the term and the configuration from before the writes, so apply refuses it if a holder may have lost its disk or
 //     left since. See Placement.
 //   - A holder keeps an unsealed pack until it has marked every pack that was sealed through the seal's keep_until_index.
+//   - A holder evicts a sealed pack only after the log has recorded that it was read back from the archive.
 //   - A restarted replica is ready only after RequestCompletion on itself or on a majority of the voters, and a membership change ends
 //     only after that on a majority.
 package packcore
@@ -31,6 +32,8 @@ const (
 	TimerInterval = 100 * time.Millisecond
 	// DefaultTimeout is that of Config.
 	DefaultTimeout = 10 * time.Second
+	// DefaultCacheBytes is that of Config.
+	DefaultCacheBytes = 64 << 30
 
 	failureLogInterval = 10 * time.Second
 )
@@ -74,6 +77,8 @@ type Config struct {
 	Environment Environment
 	// Timeout bounds the first attempt to fetch from a peer. A job that takes longer shows a hung disk. It is optional.
 	Timeout time.Duration
+	// CacheBytes is the size of the store above which it evicts archived packs. It is optional.
+	CacheBytes uint64
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -107,6 +112,7 @@ type Core struct {
 // New returns a Core. Call HandleTimer once in each TimerInterval.
 func New(config Config) *Core {
 	config.Timeout, config.Logger = cmp.Or(config.Timeout, DefaultTimeout), cmp.Or(config.Logger, slog.Default())
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	c := &Core{
 		config: config, environment: config.Environment, failureLog: rate.Sometimes{Interval: failureLogInterval},
 		pendingPuts: map[common.Hash]int{}, peers: peerSet{}, obstacles: map[uint64]obstacle{},

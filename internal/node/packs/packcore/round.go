@@ -93,6 +93,10 @@ func (r *round) continueScan(err error) {
 
 func (r *round) startFetches() {
 	now, environment := r.core.environment.Now(), r.core.environment
+	if archivedCount, _ := r.findMissing(r.target.ArchivedNumber + 1); archivedCount > 0 { // The peers may have evicted them.
+		r.missing = r.missing[archivedCount:]
+		r.removeStored()
+	}
 	for _, pack := range r.missing {
 		// A recovering replica may not know the members yet, so it could take a pack for lost.
 		if len(r.completions) > 0 || now >= pack.retryTime && r.core.pendingPuts[pack.Name] == 0 && !environment.IsRecovering() {

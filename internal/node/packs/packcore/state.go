@@ -16,6 +16,10 @@ type Progress struct {
 	AppliedIndex statemachine.CommitIndex
 	PackCount    registry.PackNumber
 	ArchiveURL   string
+	// Every pack through ArchivedNumber is registry.Pack.IsArchived.
+	ArchivedNumber registry.PackNumber
+	// AllowsEviction is false once the operator has withdrawn that permission, perhaps because the archive is lost.
+	AllowsEviction bool
 }
 
 // State is the replica's applied state. It must be safe for concurrent use.
@@ -40,7 +44,8 @@ func (s RegistryState) GetProgress() (Progress, error) {
 	}
 	defer view.Release()
 	return Progress{
-		LogID: binary.BigEndian.Uint64(s.RegistryID[:]) + view.Epoch(), AppliedIndex: view.CommitIndex(), PackCount: view.GetPackCount(), ArchiveURL: view.GetArchive().URL,
+		LogID: binary.BigEndian.Uint64(s.RegistryID[:]) + view.Epoch(), AppliedIndex: view.CommitIndex(), PackCount: view.GetPackCount(),
+		ArchiveURL: view.GetArchive().URL, ArchivedNumber: view.GetArchive().VerifiedPackNumber, AllowsEviction: view.GetArchive().AllowsEviction,
 	}, nil
 }
 

@@ -22,7 +22,7 @@ type periodicTask struct {
 	nextTime  time.Duration
 }
 
-// upkeep flushes the index, collects unsealed packs, and scrubs: it rereads every pack, slowly, so that damage is repaired while
+// upkeep flushes the index, collects unsealed packs, evicts archived ones, and scrubs: it rereads every pack, slowly, so that damage is repaired while
 // intact copies remain.
 type upkeep struct {
 	core                     *Core
@@ -65,8 +65,12 @@ func (u *upkeep) finishTask(task *periodicTask, name string, delay time.Duration
 func (u *upkeep) collectSegment() {
 	c := u.core
 	generation, markedIndex, delay := c.copier.generation, c.copier.markedIndex, collectionInterval
+	progress, _ := c.config.State.GetProgress() // Without a state, nothing is evicted.
 	c.jobs.startJob(func() error {
 		hasCollected, err := c.config.Store.CollectNextSegment(generation, uint64(markedIndex))
+		if !hasCollected && err == nil && progress.AllowsEviction {
+			hasCollected, err = c.config.Store.EvictNextSegment(generation, uint64(progress.ArchivedNumber), c.config.CacheBytes)
+		}
 		if hasCollected && err == nil {
 			delay = 0
 		}

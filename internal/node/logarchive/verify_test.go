@@ -1,0 +1,119 @@
+package logarchive
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
+	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+)
+
+const packBytes = 1000
+
+// packFixture is an upload of three sealed packs, and its Replica.
+type packFixture struct {
+	Replica
+	*upload
+	archive *testArchive
+	state   *registrytest.Registry
+	// copies has the packs of the replicas.
+	copies map[common.Hash][]byte
+	packs  []registry.Pack
+}
+
+func newPackFixture(t *testing.T, allowsEviction bool) *packFixture {
+	f := &packFixture{archive: newArchive(t), state: registrytest.New(t), copies: map[common.Hash][]byte{}}
+	require.NoError(t, f.archive.store.bucket.Initialize(t.Context()))
+	f.state.AddBlocks(21, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
+	f.state.MustApply(registry.EncodeSetArchive("file://"+f.archive.directory, allowsEviction))
+	for index := range byte(3) {
+		content, seal := bytes.Repeat([]byte{index}, packBytes), f.state.BuildSeal(f.state.NewClaim(0, 20))
+		seal.BodyOffset, seal.BodySize = 1, 1
+		reference := &registry.PackReference{Name: packcodec.ComputeName(content), Size: packBytes, KeepUntilIndex: 1000}
+		f.state.MustApply(registry.EncodeSealBatch(reference, []*registry.Seal{seal}))
+		f.copies[reference.Name] = content
+	}
+	f.upload = &upload{store: f.archive.store, shared: &shared{damagedPacks: prometheus.NewCounter(prometheus.CounterOpts{Name: "damaged"}), config: Config{
+		Replica: f, GetView: f.state.Store.View, Archive: new(archive.Client), Logger: slog.New(slog.DiscardHandler),
+		GetPack: func(_ context.Context, pack registry.Pack) ([]byte, error) {
+			if f.copies[pack.Name] == nil {
+				return nil, os.ErrNotExist
+			}
+			return f.copies[pack.Name], nil
+		},
+	}}}
+	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	var err error
+	f.packs, err = f.state.View().ListPacks(0, 3)
+	require.NoError(t, err)
+	return f
+}
+
+func (f *packFixture) Propose(_ context.Context, _ core.Priority, command []byte) (any, error) {
+	return f.state.Apply(command), nil
+}
+
+func (f *packFixture) getObjectPath(index int) string {
+	return filepath.Join(f.archive.directory, common.Hash{}.Hex()[2:], archive.GetPackKey(f.packs[index].Name))
+}
+
+func (f *packFixture) verifyOnce(t *testing.T) (registry.PackNumber, error) {
+	_, err := f.verifyPacks(t.Context())
+	return f.state.View().GetArchive().VerifiedPackNumber, err
+}
+
+func TestNoPackIsVerifiedWithoutEviction(t *testing.T) {
+	number, err := newPackFixture(t, false).verifyOnce(t)
+	require.NoError(t, err)
+	require.Zero(t, number)
+}
+
+func TestPacksAreVerifiedOnlyOnceTheArchiveHasThemAll(t *testing.T) {
+	f := newPackFixture(t, true)
+	require.NoError(t, os.WriteFile(f.getObjectPath(1), []byte{9}, 0o600))
+	delete(f.copies, f.packs[1].Name)
+	number, err := f.verifyOnce(t)
+	require.ErrorIs(t, err, errIrreparable)
+	require.Zero(t, number)
+
+	f.copies[f.packs[1].Name] = bytes.Repeat([]byte{1}, packBytes)
+	f.state.MustApply(registry.EncodeSetArchive("file://"+t.TempDir(), true))
+	number, err = f.verifyOnce(t)
+	require.ErrorIs(t, err, archive.ErrNotFound, "the objects of the replaced archive must not count")
+	require.Zero(t, number)
+
+	f.state.MustApply(registry.EncodeSetArchive("file://"+f.archive.directory, true))
+	number, err = f.verifyOnce(t)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, number)
+}
+
+func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {
+	f := newPackFixture(t, false)
+	require.NoError(t, os.Remove(f.getObjectPath(0)))
+	require.NoError(t, os.Remove(f.getObjectPath(2)))
+	delete(f.copies, f.packs[0].Name)
+	for _, expectedNumber := range []registry.PackNumber{1, 2, 3, 0, 1, 2, 3, 3} { // The third pass waits for scrubInterval.
+		_, err := f.scrubPack(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expectedNumber, f.getHead().ScrubbedNumber)
+	}
+	require.FileExists(t, f.getObjectPath(2))
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(f.damagedPacks)
+	families, err := metrics.Gather()
+	require.NoError(t, err)
+	require.EqualValues(t, 3, families[0].GetMetric()[0].GetCounter().GetValue())
+}

@@ -1,0 +1,34 @@
+package packcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplicasEvictArchivedPacksAndCopyOnlyTheOthers(t *testing.T) {
+	c := newCluster(t)
+	holder, absent := c.replicas[1], c.replicas[3]
+	absent.spaceErr = errNearlyFull
+	for range 3 {
+		c.sealPack(1, 2)
+		holder.restart() // Each pack has a segment of its own.
+	}
+	holder.config.CacheBytes, c.extraIndex = 1, 10
+	c.runFor(time.Minute)
+	require.True(t, holder.hasEveryPack())
+	require.EqualValues(t, 3, absent.GetStatus().MissingCount)
+
+	c.archivedNumber, c.packs[0].IsArchived, c.packs[1].IsArchived, absent.spaceErr = 2, true, true, nil
+	c.runFor(time.Minute)
+	require.True(t, holder.hasEveryPack(), "the operator has ended the eviction")
+	c.allowsEviction = true
+	c.runFor(time.Minute)
+	for _, r := range []*testReplica{holder, absent} {
+		require.Equal(t, []bool{false, false, true}, []bool{r.isIntact(c.packs[0]), r.isIntact(c.packs[1]), r.isIntact(c.packs[2])})
+		require.NoError(t, r.verify(1))
+		require.Zero(t, r.GetStatus().MissingCount)
+	}
+	require.True(t, c.replicas[2].hasEveryPack(), "it is within its limit")
+}

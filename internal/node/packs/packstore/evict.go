@@ -1,0 +1,56 @@
+package packstore
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// EvictNextSegment deletes the oldest segment if the store exceeds maxBytes and the segment has no pack above archivedNumber. It reports
+// whether to call it again at once. Only a collected segment qualifies, because the marks of its packs are then final.
+func (s *Store) EvictNextSegment(generation Generation, archivedNumber, maxBytes uint64) (hasAdvanced bool, _ error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	var segment segmentNumber
+	if err := s.updateIndex(generation, func() error {
+		segment = s.findEvictionCandidate(maxBytes)
+		return nil
+	}); err != nil || segment == 0 {
+		return false, err
+	}
+	content, isIntact := s.listRecords(segment, s.getSegment(segment).IndexedBytes)
+	if !isIntact { // The records after the damage are unknown.
+		s.unevictableSegments = append(s.unevictableSegments, segment)
+		return true, nil
+	}
+	var maxNumber uint64
+	err := updateInChunks(content.names, func(_ int, chunk []common.Hash) error {
+		return s.updateIndex(generation, func() error {
+			return s.index.updateEntries(chunk, func(_ int, entry *indexEntry) { maxNumber = max(maxNumber, entry.sealedNumber) })
+		})
+	})
+	if err != nil || maxNumber > archivedNumber {
+		return false, err
+	}
+	return true, s.removeSegment(segment, content)
+}
+
+// findEvictionCandidate returns 0 if there is none. It requires both locks.
+func (s *Store) findEvictionCandidate(maxBytes uint64) segmentNumber {
+	var totalBytes uint64
+	for _, state := range s.index.segments {
+		totalBytes += uint64(state.IndexedBytes)
+	}
+	if totalBytes <= maxBytes {
+		return 0
+	}
+	for _, segment := range slices.Sorted(maps.Keys(s.index.segments)) {
+		state := s.index.segments[segment]
+		isExcluded := segment == s.index.activeSegment || slices.Contains(s.index.queuedSegments, segment) || slices.Contains(s.unevictableSegments, segment)
+		if state.IsCollected && !state.HasReadError && !isExcluded {
+			return segment
+		}
+	}
+	return 0
+}
