@@ -50,7 +50,7 @@ func (f *Feeds) Run(ctx context.Context) {
 }
 
 // IsBusy reports whether the registry seals hundreds of claims a second, through any replica.
-func (f *Feeds) IsBusy() bool { return f.fullFeed.isBusy.Load() }
+func (f *Feeds) IsBusy() bool { return f.fullFeed.sealRate.isHigh.Load() }
 
 // checkStream returns the error that ends a stream. A replica without a quorum ends its streams, so that
 // subscribers move to one that learns of new claims.

@@ -38,14 +38,28 @@ const (
 	maxSendInterval           = 100 * time.Millisecond
 )
 
-// Each replica that assigns a false claim causes one attempt to refute it. So on busy feeds, each block of
-// sequences is assigned by assigningVoterCount voters. See journal/refutation-stagger.md.
+// Each replica that assigns a false claim causes one attempt to refute it. So on busy feeds, each block of sequences is assigned
+// by assigningVoterCount voters, and in a market crash by one. See journal/refutation-stagger.md and journal/market-crash.md.
 const (
 	assigningVoterCount = 2
 	sequencesPerBlock   = 4096
-	// A feed is busy for busyDuration after it has had minBusySeals within that time.
-	minBusySeals, busyDuration = 300, time.Second
+	// A feed is busy from minBusySeals a second. minCrashRefutations a second are a market crash.
+	minBusySeals, minCrashRefutations = 300, 1500
 )
+
+// rateDetector tells whether the latest second, or the current one so far, had a threshold of events. Only one goroutine may add.
+type rateDetector struct {
+	count     int
+	startTime time.Time
+	isHigh    atomic.Bool
+}
+
+func (d *rateDetector) addEvents(count, threshold int) {
+	if d.count += count; d.count >= threshold || time.Since(d.startTime) >= time.Second {
+		d.isHigh.Store(d.count >= threshold)
+		d.count, d.startTime = 0, time.Now()
+	}
+}
 
 // filterDefinition is a filter with its weight: about the bytes that it takes in a message and in a subscriber's table.
 // The weight also bounds the terms, which a short encoding can expand to.
@@ -97,12 +111,9 @@ type sweepFeed struct {
 	recordRefutation func()
 	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
-	latest         atomic.Pointer[sweepBatch]
-	announcedIndex registry.CommitIndex
-	// It also owns the count of the seals since countStartTime, from which it sets isBusy.
-	recentSealCount int
-	countStartTime  time.Time
-	isBusy          atomic.Bool
+	latest                   atomic.Pointer[sweepBatch]
+	announcedIndex           registry.CommitIndex
+	sealRate, refutationRate rateDetector
 
 	// pages has recent pages of the backlog.
 	pages *cache.Cache[pageKey, *sweepBatch]
@@ -149,22 +160,18 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 // newVoterAssignment returns assignsSequences for the feed of a replica. getVoterIndex is that of Config.
 func (f *sweepFeed) newVoterAssignment(getVoterIndex func() (index, voterCount int)) func(first, last registry.Sequence) bool {
 	return func(first, last registry.Sequence) bool {
-		if getVoterIndex == nil || !f.isBusy.Load() {
+		if getVoterIndex == nil || !f.sealRate.isHigh.Load() {
 			return true
 		}
 		index, voterCount := getVoterIndex()
+		assigningCount := assigningVoterCount
+		if f.refutationRate.isHigh.Load() {
+			assigningCount = 1
+		}
 		assignsBlockOf := func(sequence registry.Sequence) bool {
-			return (int(sequence/sequencesPerBlock)+index)%voterCount < assigningVoterCount
+			return (int(sequence/sequencesPerBlock)+index)%voterCount < assigningCount
 		}
 		return index < 0 || assignsBlockOf(first) || assignsBlockOf(last)
-	}
-}
-
-// updateBusy counts the seals of a new batch.
-func (f *sweepFeed) updateBusy(sealCount int) {
-	if f.recentSealCount += sealCount; f.recentSealCount >= minBusySeals || time.Since(f.countStartTime) >= busyDuration {
-		f.isBusy.Store(f.recentSealCount >= minBusySeals)
-		f.recentSealCount, f.countStartTime = 0, time.Now()
 	}
 }
 
@@ -186,7 +193,8 @@ func (f *sweepFeed) publishBatches(ctx context.Context) {
 		}
 		hasChanges := batch.recordCount > 0 || batch.firstSequence != previous.nextSequence || len(batch.refutedSequences)+len(batch.storedOmissions) > 0
 		if hasChanges || time.Since(previous.publishTime) >= sweepIdleInterval {
-			f.updateBusy(batch.recordCount)
+			f.sealRate.addEvents(batch.recordCount, minBusySeals)
+			f.refutationRate.addEvents(len(batch.refutedSequences), minCrashRefutations)
 			f.publishBatch(batch)
 		}
 		if !batch.isPartial {

@@ -38,6 +38,7 @@ type Verifier struct {
 	commit          CommitFunc
 	quotas          writeQuotas
 	verifiedMembers prometheus.Counter
+	pause           claimPause
 }
 
 // NewVerifier returns a Verifier that checks proofs against table, and passes its candidates to commit.
@@ -95,6 +96,9 @@ func (v *Verifier) verifySignature(work *verification) error {
 	signature, signatureErr := claim.ParseSignature(work.Request.GetSignature())
 	if err := cmp.Or(statementErr, signatureErr); err != nil {
 		return err
+	}
+	if refusal := v.pause.checkClaim(&statement); refusal != nil {
+		return refusal
 	}
 	work.candidate.ID, work.candidate.Claim, work.candidate.Signature = statement.ID(), &statement, signature
 	work.candidate.RequiredAttestorEpoch = work.Request.GetAttestorEpoch()
@@ -174,6 +178,7 @@ func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield f
 
 func (v *Verifier) finishSubmission(work *verification, outcome Outcome) {
 	outcome = work.candidate.ConcludeOutcome(outcome)
+	v.pause.recordOutcome(outcome.Err)
 	v.quotas.chargeOutcome(work.Context, &work.candidate, outcome)
 	if outcome.Err != nil || outcome.Sequence == 0 {
 		work.Respond(nil, cmp.Or(outcome.Err, work.membersErr, error(errNoOutcome)))
