@@ -31,6 +31,7 @@ var (
 	retainedCount = flag.Int("retained", 1_000_000, "claims that BenchmarkApply applies before it measures")
 	measuredCount = flag.Int("measured", 1_000_000, "claims of each case of BenchmarkApply")
 	bookSize      = flag.Int("wallets", 2_000_000, "funded wallets of BenchmarkApply")
+	cacheBytes    = flag.Int64("cache-bytes", registry.DefaultCacheBytes, "Config.CacheBytes of BenchmarkApply; half of the default holds a quarter of the addresses")
 	profilePrefix = flag.String("apply-profile", "", "prefix of the path of a CPU profile for each case of BenchmarkApply")
 )
 
@@ -114,7 +115,7 @@ func newBookLoad(b *testing.B) *bookLoad {
 		refutations: make(map[int][]byte), indexes: make(map[int]registry.CommitIndex),
 	}
 	l.state = registrytest.New(b, enableSweepQuorum, func(config *registry.Config) {
-		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), registry.DefaultCacheBytes
+		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), *cacheBytes
 		for i := range l.wallets {
 			l.wallets[i] = registrytest.DeriveWallet(i)
 			config.Genesis.Balances[l.wallets[i]] = 1 << 36

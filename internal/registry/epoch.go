@@ -20,7 +20,7 @@ func (s *Store) BeginEpochWithArchive(epoch uint64, shouldFreeze bool) error {
 
 func (s *Store) beginEpoch(epoch uint64, shouldFreeze, keepsArchive bool) error {
 	txn := beginTransaction(s.database, s.latest.Load().state)
-	defer txn.discardWrites()
+	defer txn.releaseResources()
 	if epoch <= txn.settings.Epoch {
 		return fmt.Errorf("registry epoch %d is not above the backup's epoch %d", epoch, txn.settings.Epoch)
 	}

@@ -71,7 +71,7 @@ func (s *Store) writeGenesis(db *database) error {
 	}
 	initial := s.config.Genesis
 	txn := beginTransaction(db, state{counters: counters{QueueHead: deadlinetable.EndPosition}, settings: new(settings.Settings)})
-	defer txn.discardWrites()
+	defer txn.releaseResources()
 	*txn.editSettings() = settings.Settings{
 		RegistryID: initial.RegistryID,
 		Epoch:      firstEpoch,

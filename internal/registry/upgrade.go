@@ -92,7 +92,7 @@ func deriveIndexes(db *database, current state) error {
 	// runTransaction commits the writes of derive, which have rules version 0 like those of the converted claims.
 	runTransaction := func(derive func(*transaction) error) error {
 		txn := beginTransaction(db, current)
-		defer txn.discardWrites()
+		defer txn.releaseResources()
 		if err := derive(txn); err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ func newView(db *database, committed state, written *commit) *View {
 		commit:     written,
 		superseded: make(chan struct{}),
 	}
-	view.tables.Iterators = &view.iterators
+	view.tables.Iterators, view.baseRows = &view.iterators, &view.tables
 	view.getSeriesCoverage = sync.OnceValues(view.loadSeriesCoverage)
 	view.getSweptSequence = sync.OnceValues(view.findSweptSequence)
 	view.references.Store(1)

@@ -21,6 +21,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/failstop"
 	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 	"github.com/wuyan-lending/bcr/internal/registry/addresstable"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 )
 
@@ -44,6 +45,8 @@ type fixture struct {
 func makeAddress(index int) common.Address {
 	return common.Address{0: byte(index % 7), 9: byte(index), 10: byte(index >> 8), 19: byte(index % 2)}
 }
+
+func newFinder(source keyspace.Source) *keyspace.Reader { return &keyspace.Reader{Source: source} }
 
 func openDatabase(t *testing.T, fs vfs.FS) *pebble.DB {
 	options := &pebble.Options{FS: fs, MemTableSize: 64 << 10, FormatMajorVersion: pebble.FormatTableFormatV6}
@@ -72,7 +75,7 @@ func (f *fixture) commitChanges(changeCount int) {
 	for range changeCount {
 		address := makeAddress(f.random.IntN(1 + f.random.IntN(f.addressCount)))
 		f.GetUncommitted().PrefetchRows(new(prefetch.Queue), []common.Address{address})
-		current, err := f.GetUncommitted().GetRow(f.database, address)
+		current, err := f.GetUncommitted().GetRow(newFinder(f.database), address)
 		require.NoError(f.t, err)
 		require.Equal(f.t, rows[address], current)
 		rows[address] = addresstable.Row{
@@ -89,9 +92,9 @@ func (f *fixture) commitChanges(changeCount int) {
 }
 
 // checkVersion may run on any goroutine.
-func (f *fixture) checkVersion(version *addresstable.Version, base addresstable.Base, expected rowMap) {
+func (f *fixture) checkVersion(version *addresstable.Version, base keyspace.Source, expected rowMap) {
 	for index := range f.addressCount + 10 {
-		row, err := version.GetRow(base, makeAddress(index))
+		row, err := version.GetRow(newFinder(base), makeAddress(index))
 		if !assert.NoError(f.t, err) || !assert.Equal(f.t, expected[makeAddress(index)], row) {
 			return
 		}

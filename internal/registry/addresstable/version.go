@@ -3,8 +3,6 @@ package addresstable
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,10 +11,15 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
-// Base is the part of pebble.Reader through which a Version reads the base rows.
+// Base is the part of pebble.Reader through which a Version scans the base rows.
 type Base interface {
-	Get(key []byte) ([]byte, io.Closer, error)
 	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
+}
+
+// ValueFinder looks up single base rows.
+type ValueFinder interface {
+	// FindValue returns nil if key does not exist.
+	FindValue(key []byte) ([]byte, error)
 }
 
 // Version is the table after one commit. It is safe for concurrent use, takes no lock, and stays valid for as long as its base.
@@ -33,7 +36,7 @@ type Version struct {
 func (v *Version) getNewestDelta() *delta { return v.deltas[len(v.deltas)-1] }
 
 // GetRow returns the row of address, which is zero if there is none.
-func (v *Version) GetRow(base Base, address common.Address) (Row, error) {
+func (v *Version) GetRow(base ValueFinder, address common.Address) (Row, error) {
 	hash, changeCount := hashAddress(address), v.changeCount
 	for _, next := range slices.Backward(v.deltas) {
 		if found := next.findChange(hash, address, changeCount); found != nil {
@@ -44,14 +47,10 @@ func (v *Version) GetRow(base Base, address common.Address) (Row, error) {
 	if row, isKnown := v.cache.findRow(hash, address, v.deltas[0].ordinal); isKnown {
 		return row, nil
 	}
-	value, closer, err := base.Get(makeBaseKey(nil, address))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return Row{}, nil
-	}
+	value, err := base.FindValue(makeBaseKey(nil, address))
 	if err != nil {
 		return Row{}, err
 	}
-	defer closer.Close()
 	return decodeRow(value)
 }
 

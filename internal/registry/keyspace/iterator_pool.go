@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// IteratorPool keeps a few idle iterators of one immutable Source, because opening one costs more than a seek that Bloom filters answer.
-// It is safe for concurrent use. Its owner calls Close after the last read.
+// IteratorPool keeps a few idle iterators of one Source, because opening one costs more than a seek that Bloom filters answer. They do not
+// see later writes. It is safe for concurrent use. Its owner calls Close after the last read.
 type IteratorPool [4]atomic.Pointer[pebble.Iterator]
 
 // Close closes the idle iterators.
@@ -19,8 +19,23 @@ func (p *IteratorPool) Close() {
 	}
 }
 
-// AcquirePrefixIterator returns an iterator for SeekPrefixGE in table. The caller must pass it to ReleasePrefixIterator.
-func (r *Reader) AcquirePrefixIterator(table Table) (*pebble.Iterator, error) {
+// FindValue is GetBytes for a key that is often absent, and that SplitKey does not shorten. Pebble's Get ignores the Bloom filters
+// of the lowest level.
+func (r *Reader) FindValue(key []byte) ([]byte, error) {
+	iterator, err := r.acquirePrefixIterator(Table(key[0]))
+	if err != nil {
+		return nil, err
+	}
+	defer r.releasePrefixIterator(iterator)
+	if !iterator.SeekPrefixGE(key) {
+		return nil, r.RecordFailure(iterator.Error())
+	}
+	value, err := iterator.ValueAndErr()
+	return append([]byte{}, value...), r.RecordFailure(err)
+}
+
+// acquirePrefixIterator returns an iterator for SeekPrefixGE in table. The caller must pass it to releasePrefixIterator.
+func (r *Reader) acquirePrefixIterator(table Table) (*pebble.Iterator, error) {
 	options := &pebble.IterOptions{UseL6Filters: true}
 	if r.Iterators == nil {
 		options.LowerBound = table.MakeKey()
@@ -35,8 +50,8 @@ func (r *Reader) AcquirePrefixIterator(table Table) (*pebble.Iterator, error) {
 	return iterator, r.RecordFailure(err)
 }
 
-// ReleasePrefixIterator ends the caller's use of iterator. The caller has recorded its error, if any.
-func (r *Reader) ReleasePrefixIterator(iterator *pebble.Iterator) {
+// releasePrefixIterator ends the caller's use of iterator. The caller has recorded its error, if any.
+func (r *Reader) releasePrefixIterator(iterator *pebble.Iterator) {
 	if r.Iterators != nil && iterator.Error() == nil {
 		for i := range r.Iterators {
 			if r.Iterators[i].CompareAndSwap(nil, iterator) {

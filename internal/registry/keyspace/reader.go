@@ -50,7 +50,7 @@ type Source interface {
 type Reader struct {
 	Source Source
 	Health
-	// Iterators is nil unless Source is immutable.
+	// Iterators is nil if reads must see the later writes to Source.
 	Iterators *IteratorPool
 }
 

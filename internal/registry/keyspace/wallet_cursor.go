@@ -31,7 +31,7 @@ func (w *WalletCursor) ResetTarget(section WalletSection, wallet common.Address,
 // Close releases the iterator. Errors have been returned by the reads.
 func (w *WalletCursor) Close() {
 	if w.iterator != nil {
-		w.Reader.ReleasePrefixIterator(w.iterator)
+		w.Reader.releasePrefixIterator(w.iterator)
 		w.iterator = nil
 	}
 }
@@ -40,7 +40,7 @@ func (w *WalletCursor) Close() {
 // and the value, or nil if the key is not in section. The expected sizes guard the callers' fixed offsets.
 func (w *WalletCursor) AdvanceToTarget(section WalletSection, keySize, minValueSize int) (key, value []byte, err error) {
 	if w.iterator == nil {
-		if w.iterator, err = w.Reader.AcquirePrefixIterator(WalletTable); err != nil {
+		if w.iterator, err = w.Reader.acquirePrefixIterator(WalletTable); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -3,8 +3,6 @@
 package outcometable
 
 import (
-	"cmp"
-
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
@@ -16,19 +14,11 @@ func MakeKey(id common.Hash) []byte { return keyspace.OutcomeTable.MakeBytesKey(
 
 // Find returns the outcome of id, or nil.
 func Find(tables *keyspace.Reader, id common.Hash) (*registrypb.Outcome, error) {
-	// Most ids are new, and Pebble's Get ignores the Bloom filters of the lowest level.
-	iterator, err := tables.AcquirePrefixIterator(keyspace.OutcomeTable)
-	if err != nil {
+	key := MakeKey(id)
+	value, err := tables.FindValue(key)
+	if value == nil || err != nil {
 		return nil, err
-	}
-	defer tables.ReleasePrefixIterator(iterator)
-	if !iterator.SeekPrefixGE(MakeKey(id)) {
-		return nil, tables.RecordFailure(iterator.Error())
 	}
 	outcome := new(registrypb.Outcome)
-	value, err := iterator.ValueAndErr()
-	if err := cmp.Or(tables.RecordFailure(err), tables.DecodeValue(iterator.Key(), value, outcome)); err != nil {
-		return nil, err
-	}
-	return outcome, nil
+	return outcome, tables.DecodeValue(key, value, outcome)
 }
