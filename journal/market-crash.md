@@ -1,0 +1,54 @@
+# Refutations in a market crash
+
+## Problem
+
+With 60% false claims, 300 watchers refuted 700 to 880 a second, against a target of 10,000. `workloads/market-crash.json` shows why:
+
+- A refutation was three HTTP requests. A burst opened a connection for each, and dialing was 21% of a watcher process.
+- Once refutations take over 150 ms, the three designated watchers and 300 backups join the two assigned ones, which slows them further.
+- Each backup made a task, two heap entries and a hash for every false claim. That was 40% of its process once the requests were batched.
+- The sweep's throttle then refuses claims, but only after their verification. That took the processors which the refutations needed.
+
+## Changes
+
+| Change | By itself |
+|---|---|
+| Concurrent refutations share `Multiplex` and `BatchProveEvents`; `GetClaim` can omit the filter; a backup that loses pauses for up to 600 ms | With one replica on five busy cores, 9,201 refutations in place of 4,535, and a clock at 100% in place of 82% (one run each) |
+| A backup holds the false claims of 32 sequences as one task, and keeps refutations in a bitmap | The coordinator fell from 40% to 11% of a watcher process |
+| Together | The second row below |
+| A verifier repeats the throttle's refusal for its retry time; from 1,500 refutations a second one replica assigns each claim, not two | Only together: see below |
+
+`Multiplex` has its own memory budget, which claims can fill while the challenge clock runs. So a batch that is refused as overloaded is resent as single refutations, and P2 is unchanged.
+A dedicated batch method in the refutations' class would avoid that rule, but would repeat the client's timeouts and failover for each element. It was not built.
+
+## Results
+
+Everything on one quiet machine of 32 cores: five replicas, the `medium` chain, 300 watchers, and 16,700 claims a second offered for 12 s with a retry timeout of 1 s. Three alternating runs, none with a violation.
+
+| | Refuted a second | Sealed a second | Sent for each refutation | Median; slowest, s | Clock, % |
+|---|---|---|---|---|---|
+| 6e8bc47b | 1,360, 1,730, 1,960 | 2,274, 2,878, 3,260 | | 0.5 to 0.7; 2.9, 2.2, 2.5 | 60, 78, 79 |
+| 8b529047 | 3,400, 3,330, 3,420 | 5,632, 5,524, 5,681 | 2.1, 2.2, 1.9 | 0.7 to 0.9; 2.7, 2.7, 3.9 | 75, 95, 89 |
+| The same with two gateways that relay the feed | 4,170, 4,260, 3,820 | 6,954, 7,076, 6,369 | 1.5, 1.5, 1.5 | 0.7 to 0.8; 2.7, 2.9, 2.5 | 98, 99, 100 |
+
+The machine was saturated in every run. In the second row the replicas took 55% of its time, the watchers 28% and the source 9%. Replicas refused 1.8 attempts for each seal, after verifying them.
+
+## A claim with several omissions
+
+A refutation stores one event. Every watcher whose count showed more read the claim and submitted the others, 609 requests in all, because none learned what was stored.
+
+| Option | Result |
+|---|---|
+| The feed counts the evidence, and the first watcher submits every omission | Not built. Three liquidations would be two further writes, or 20,000 a second in a crash, against a quota of 100 for each host. |
+| Only a sample of the watchers submits | Not built: one correct watcher must suffice. |
+| **The feed names each stored position** | Chosen. A watcher sees in its own index that each term's latest event is stored, and sends nothing. |
+
+The feed has no members, so that check works only for an empty claim, and only if no block has a further omission. In the other cases the first watcher also submits the rest, if those are at most four,
+and the others see that the number stored equals their surplus. `TestClaimWithSeveralOmissionsCausesFewRequestsOf300Watchers` counts 6 to 8 requests, with one assigned watcher and local indexes.
+A claim with members and over four redundant omissions still costs each watcher one read.
+
+## Wrong guesses
+
+- I first read each refutation's position from its settlement. Decoding those proofs was 10% of a replica, in pages for watchers that had reconnected. The feed's record now has the position.
+- I meant to scale the backups' delay by the observed latency of refutations. On paper it runs away when the assigned watchers are dead, because the latency then is that delay. The pause uses only a watcher's own losses.
+- Five cores could not show the rate: five replicas and 300 watchers use four of them at 1,000 true claims a second.
