@@ -21,7 +21,7 @@ const (
 	// A lone claim of fewer than minLoneMembers is not worth a request to each shard. With minBusyClaims in progress, it shares those.
 	minLoneMembers, minBusyClaims = 1000, 16
 	// maxMembersInProgress bounds the memory of the parts, the connections, and the queue at the shards. Claims wait for it in order.
-	maxMembersInProgress = 20 * claim.MaxMembers
+	maxMembersInProgress = 50 * claim.MaxMembers
 	// After partsTimeout or another failure, the source gathers the parts itself. If the shard has answered nothing for that long, it also
 	// does so for the claims of the next maxDemotion.
 	partsTimeout = 10 * time.Second
