@@ -32,10 +32,10 @@ type Download struct {
 	initialAvailableBytes uint64
 	startTime             time.Time
 
-	// One goroutine reads the stream, and writes state, spool and the counters.
-	goroutine sync.WaitGroup
-	state     *io.PipeReader
-	spool     spool
+	// One goroutine reads the stream, and writes spool and the counters. Another writes state.
+	goroutines sync.WaitGroup
+	state      *io.PipeReader
+	spool      spool
 
 	receivedIndex, receivedBytes, sourceBacklogBytes atomic.Uint64
 	isStateRestored                                  atomic.Bool
@@ -45,17 +45,24 @@ func (d *Download) startReading(reader *bufio.Reader) {
 	var stateWriter *io.PipeWriter
 	d.state, stateWriter = io.Pipe()
 	d.receivedIndex.Store(d.offer.GetAppliedIndex())
-	d.goroutine.Go(func() {
-		defer context.AfterFunc(d.ctx, func() { stateWriter.CloseWithError(d.ctx.Err()) })()
-		var err error
+	stateChunks := make(chan []byte, queuedChunkCount)
+	var err error
+	d.goroutines.Go(func() {
+		defer close(stateChunks)
 		for err == nil {
-			err = d.receiveChunk(reader, stateWriter)
+			err = d.receiveChunk(reader, stateChunks)
+		}
+	})
+	d.goroutines.Go(func() {
+		defer context.AfterFunc(d.ctx, func() { stateWriter.CloseWithError(d.ctx.Err()) })()
+		for chunk := range stateChunks {
+			_, _ = stateWriter.Write(chunk) // It fails only once the reader needs no more state.
 		}
 		stateWriter.CloseWithError(err)
 	})
 }
 
-func (d *Download) receiveChunk(reader *bufio.Reader, stateWriter io.Writer) error {
+func (d *Download) receiveChunk(reader *bufio.Reader, stateChunks chan<- []byte) error {
 	chunk := &pb.SnapshotChunk{}
 	if err := (protodelim.UnmarshalOptions{MaxSize: maxChunkBytes}).UnmarshalFrom(reader, chunk); err != nil {
 		return err
@@ -67,7 +74,7 @@ func (d *Download) receiveChunk(reader *bufio.Reader, stateWriter io.Writer) err
 	log := chunk.GetLog()
 	switch {
 	case log == nil:
-		_, _ = stateWriter.Write(chunk.GetState()) // It fails only once the reader needs no more state.
+		stateChunks <- chunk.GetState()
 		return nil
 	case log.GetCompacted():
 		return errors.New(d.describeSlowCopy())
@@ -127,6 +134,6 @@ func (d *Download) describeSlowCopy() string {
 func (d *Download) Close() error {
 	d.stream.Close()
 	d.state.Close()
-	d.goroutine.Wait()
+	d.goroutines.Wait()
 	return d.receiver.fs.RemoveAll(d.receiver.directory)
 }

@@ -10,6 +10,7 @@ package snapshot
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,6 +27,8 @@ import (
 
 const (
 	stateChunkBytes = 256 << 10
+	// queuedChunkCount lets the source's reads, the link and the receiver's writes overlap. See journal/rebuild.md.
+	queuedChunkCount = 32
 	// logPollInterval separates the chunks of entries that follow the end of the state.
 	logPollInterval = 20 * time.Millisecond
 )
@@ -44,11 +47,7 @@ func Serve(ctx context.Context, stream io.ReadWriter, machine statemachine.State
 		return nil // The receiver declined, and reports why.
 	}
 	sender := &sender{stream: stream, readLog: readLog, sentIndex: offer.GetAppliedIndex()}
-	writer := bufio.NewWriterSize(sender, stateChunkBytes)
-	if err := machine.WriteSnapshotFrom(writer, base.GetValue()); err != nil {
-		return err
-	}
-	if err := writer.Flush(); err != nil {
+	if err := sender.sendState(ctx, machine, base.GetValue()); err != nil {
 		return err
 	}
 	for {
@@ -58,24 +57,61 @@ func Serve(ctx context.Context, stream io.ReadWriter, machine statemachine.State
 	}
 }
 
-// sender is an io.Writer of state that sends the newly committed entries before each chunk.
 type sender struct {
 	stream    io.Writer
 	readLog   ReadLogFunc
 	sentIndex uint64
 }
 
-func (s *sender) Write(state []byte) (writtenBytes int, _ error) {
-	for chunk := range slices.Chunk(state, stateChunkBytes) {
-		if err := s.sendNewEntries(); err != nil {
-			return writtenBytes, err
+// sendState sends the newly committed entries before each chunk.
+func (s *sender) sendState(ctx context.Context, machine statemachine.StateMachine, base []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks := make(chan []byte, queuedChunkCount)
+	var readErr, sendErr error
+	go func() {
+		defer close(chunks)
+		writer := &chunkWriter{ctx: ctx, chunks: chunks}
+		if readErr = machine.WriteSnapshotFrom(writer, base); readErr == nil {
+			readErr = writer.flushChunk()
 		}
-		if _, err := protodelim.MarshalTo(s.stream, &pb.SnapshotChunk{State: chunk}); err != nil {
-			return writtenBytes, err
+	}()
+	for chunk := range chunks {
+		if sendErr != nil {
+			continue // The state must be released before the call returns.
 		}
-		writtenBytes += len(chunk)
+		if sendErr = s.sendNewEntries(); sendErr == nil {
+			_, sendErr = protodelim.MarshalTo(s.stream, &pb.SnapshotChunk{State: chunk})
+		}
+		if sendErr != nil {
+			cancel()
+		}
 	}
-	return writtenBytes, nil
+	return cmp.Or(sendErr, readErr)
+}
+
+// chunkWriter divides a stream into chunks of stateChunkBytes.
+type chunkWriter struct {
+	ctx    context.Context
+	chunks chan<- []byte
+	buffer []byte
+}
+
+func (w *chunkWriter) Write(content []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(content) && err == nil {
+		size := min(len(content)-writtenBytes, stateChunkBytes-len(w.buffer))
+		w.buffer = append(slices.Grow(w.buffer, stateChunkBytes-len(w.buffer)), content[writtenBytes:][:size]...)
+		if writtenBytes += size; len(w.buffer) == stateChunkBytes {
+			err = w.flushChunk()
+		}
+	}
+	return writtenBytes, err
+}
+
+func (w *chunkWriter) flushChunk() error {
+	w.chunks <- w.buffer
+	w.buffer = nil
+	return w.ctx.Err()
 }
 
 func (s *sender) sendNewEntries() error {
