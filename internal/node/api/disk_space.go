@@ -12,7 +12,7 @@ import (
 
 const (
 	// methodCheckSpace has no request. It fails with StorageFailure if the peer's disk is nearly full. Its response has a byte if
-	// the peer is ready and lacks over maxBacklogBytes of packs.
+	// the peer is ready, has the packs from before its start, and lacks over maxBacklogBytes of packs.
 	methodCheckSpace                    = "disk.check"
 	spacePollInterval, spacePollTimeout = 250 * time.Millisecond, 500 * time.Millisecond
 	// maxBacklogBytes is about 8 s of packs at 30,000 claims a second.
@@ -20,7 +20,7 @@ const (
 )
 
 func (s *writeService) handleCheckSpace(context.Context, uint64, []byte) ([]byte, error) {
-	if s.config.Replica.GetStatus().Recovered && s.config.Packs.GetStatus().BacklogBytes > maxBacklogBytes {
+	if status := s.config.Packs.GetStatus(); s.config.Replica.GetStatus().Recovered && !status.IsRebuilding && status.BacklogBytes > maxBacklogBytes {
 		return []byte{1}, s.config.CheckDiskSpace()
 	}
 	return nil, s.config.CheckDiskSpace()

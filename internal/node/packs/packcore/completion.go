@@ -52,9 +52,13 @@ type obstacle struct {
 	slowJobCount  uint64
 }
 
-// RequestCompletion calls done with nil once request is met, or with the first failure. The caller then repeats it.
+// RequestCompletion calls done with nil once request is met, or with the first failure. The caller then repeats it. callerID is 0 for
+// this replica's start.
 func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(error)) {
 	progress, err := c.config.State.GetProgress()
+	if callerID == 0 {
+		c.startPackCount = progress.PackCount
+	}
 	lagIndex := progress.AppliedIndex
 	if lagIndex >= request.CommitIndex {
 		lagIndex = 0

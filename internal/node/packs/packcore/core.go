@@ -25,6 +25,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
+	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 const (
@@ -87,6 +88,8 @@ type Config struct {
 type Status struct {
 	// MissingCount is the number of sealed packs that the replica is known to lack. BacklogBytes is the size of those that are not lost.
 	MissingCount, BacklogBytes uint64
+	// IsRebuilding means that it has yet to copy packs from before its start, which says nothing about its ability to follow the load.
+	IsRebuilding bool
 	// FetchedCount counts the packs and bodies from peers, and DamagedCount the local packs that failed a read.
 	FetchedCount, DamagedCount uint64
 }
@@ -107,6 +110,8 @@ type Core struct {
 	upkeep      upkeep
 	// obstacles has the last failure of RequestCompletion for each caller.
 	obstacles map[uint64]obstacle
+	// startPackCount is that of the state at the last completion of the replica's start.
+	startPackCount registry.PackNumber
 }
 
 // New returns a Core. Call HandleTimer once in each TimerInterval.
@@ -133,7 +138,11 @@ func (c *Core) HandleTimer() {
 }
 
 // GetStatus returns the current figures.
-func (c *Core) GetStatus() Status { return c.status }
+func (c *Core) GetStatus() Status {
+	status, oldestNumber := c.status, c.copier.findOldestMissing()
+	status.IsRebuilding = oldestNumber != 0 && oldestNumber <= c.startPackCount
+	return status
+}
 
 // HandlePut stores the pack in the result of Replication.GetRequest. done gets nil once it is durable.
 func (c *Core) HandlePut(priority packstore.Priority, request []byte, done func(error)) {
