@@ -17,7 +17,7 @@ import (
 const (
 	// reservedDiskBytes is kept from new claims and transfers, so that open claims can still be refuted and settled.
 	reservedDiskBytes = 256 << 20
-	// minReservedDiskBytes is the part of reservedDiskBytes that is also kept from the bodies that a replica needs to become ready.
+	// minReservedDiskBytes is the part of reservedDiskBytes that is also kept from the series, and from the bodies that a replica needs to become ready.
 	minReservedDiskBytes = reservedDiskBytes / 2
 	diskPollInterval     = 250 * time.Millisecond
 )
@@ -64,11 +64,17 @@ func (m *diskMonitor) checkSpace() error {
 	return nil
 }
 
+func (m *diskMonitor) checkSeriesSpace() error { return m.checkPolledReserve(0) }
+
 // checkReserveSpace polls for itself, because a bulk copy can write more than minReservedDiskBytes in one diskPollInterval.
 func (m *diskMonitor) checkReserveSpace(pendingBytes uint64) error {
 	m.pollUsage()
+	return m.checkPolledReserve(pendingBytes)
+}
+
+func (m *diskMonitor) checkPolledReserve(pendingBytes uint64) error {
 	if available, required := m.availableBytes.Load(), minReservedDiskBytes+pendingBytes; available < required {
-		return apierror.New(apierror.StorageFailure, "the replica's disk has %d bytes free, and copies of bodies need %d", available, required)
+		return apierror.New(apierror.StorageFailure, "the replica's disk has %d bytes free, and series claims and copies of bodies need %d", available, required)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ import (
 const (
 	nearlyFullMarker = "nearly-full"
 	fullMarker       = "full"
+	// inReserveMarker leaves three quarters of the disk reserve.
+	inReserveMarker = "in-reserve"
 )
 
 // fullDiskFS is the file system of every test replica.
@@ -50,6 +52,9 @@ func (d *fullDiskFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if d.hasMarker(nearlyFullMarker) {
 		return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 40}, nil
 	}
+	if d.hasMarker(inReserveMarker) {
+		return vfs.DiskUsage{AvailBytes: 192 << 20, TotalBytes: 1 << 40}, nil
+	}
 	return vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}, nil
 }
 
@@ -76,6 +81,30 @@ func TestNearlyFullDisksRefuseClaimsButAcceptRefutations(t *testing.T) {
 		return apierror.ReasonOf(err) == apierror.StorageFailure
 	})
 	cluster.requireRefuted(refutation)
+}
+
+func TestSeriesContinuesInHalfOfTheDiskReserve(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	require.NoError(t, getError(cluster.admin.AddSeries(t.Context(), &bcrv1.AddSeriesRequest{Definition: testSeries.ToProto()})))
+	waitForRefusal := func(draft *claimDraft) {
+		for _, replica := range cluster.ListReplicas() {
+			cluster.waitUntil(func() bool {
+				status, _ := replica.Client.GetReplicaStatus(t.Context(), &bcrv1.GetReplicaStatusRequest{})
+				return status.GetDiskNearlyFull()
+			})
+		}
+		cluster.waitUntil(func() bool {
+			request, _ := draft.signRequest()
+			return apierror.ReasonOf(getError(cluster.GetReplica(1).Client.SubmitClaim(t.Context(), request))) == apierror.StorageFailure
+		})
+	}
+	restoreSpace := cluster.setDiskCondition(nearlyFullMarker)
+	waitForRefusal(cluster.draftSeriesClaim(0, 3497))
+	cluster.setDiskCondition(inReserveMarker)
+	restoreSpace()
+	cluster.sealClaim(cluster.draftSeriesClaim(0, 3497))
+	waitForRefusal(cluster.draftClaim(emptyHistory))
 }
 
 func TestStatusAndHealthReportANearlyFullDiskUntilItHasSpace(t *testing.T) {

@@ -116,7 +116,7 @@ func (r *testReplica) CheckDiskSpace() error {
 }
 
 func (r *testReplica) CheckReserveSpace(uint64) error {
-	if !r.hasReserve.Load() {
+	if r.isNearlyFull.Load() && !r.hasReserve.Load() {
 		return errNearlyFull
 	}
 	return nil

@@ -66,7 +66,7 @@ type Environment interface {
 	// CheckDiskSpace fails while the disk is nearly full. The replica then takes no new pack and postpones its copies, which keeps
 	// its reserve for the log.
 	CheckDiskSpace() error
-	// CheckReserveSpace replaces CheckDiskSpace for a Completion with UsesReserve. pendingBytes are fetched but not yet stored.
+	// CheckReserveSpace replaces CheckDiskSpace for a series' pack, and for a Completion with UsesReserve. pendingBytes are fetched but not yet stored.
 	CheckReserveSpace(pendingBytes uint64) error
 }
 
@@ -152,7 +152,10 @@ func (c *Core) HandlePut(priority packstore.Priority, request []byte, done func(
 			err = apierror.New(apierror.Recovering, "%v", logErr)
 		}
 	}
-	if err := cmp.Or(err, c.environment.CheckDiskSpace()); err != nil {
+	if err == nil && priority != packstore.PrioritySeries {
+		err = c.environment.CheckDiskSpace()
+	}
+	if err != nil {
 		done(describePutFailure(c.config.ID, err))
 		return
 	}
@@ -160,6 +163,11 @@ func (c *Core) HandlePut(priority packstore.Priority, request []byte, done func(
 	c.jobs.startJob(func() error {
 		if actual := packcodec.ComputeName(record.Content); actual != record.Name {
 			return apierror.New(apierror.Unavailable, "the pack has hash %s, expected %s", actual, record.Name)
+		}
+		if priority == packstore.PrioritySeries { // Every verdict depends on it.
+			if err := c.environment.CheckReserveSpace(uint64(len(record.Content))); err != nil {
+				return err
+			}
 		}
 		return c.config.Store.Put(priority, record)
 	}, func(err error) {
