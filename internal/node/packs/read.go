@@ -64,7 +64,8 @@ func (s *Service) readRemotely(
 	ctx context.Context, pack registry.Pack, selected packstore.Range, verify func([]byte) ([]byte, error), startFetch func(done func([]byte, error)) func(),
 ) ([]byte, error) {
 	var archiveErr error
-	if pack.IsArchived {
+	// pack may be from a view that is as old as a backup's start, and so have been evicted since.
+	if progress, _ := s.config.State.GetProgress(); pack.IsArchived || pack.Number <= progress.ArchivedNumber {
 		var content []byte
 		if content, archiveErr = s.readArchive(ctx, pack, selected); archiveErr == nil {
 			if content, archiveErr = verify(content); archiveErr == nil {

@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -47,10 +48,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // testCluster is three services on real connections, with one state. Each sealed pack takes one commit index.
 type testCluster struct {
-	t          *testing.T
-	replicas   map[uint64]*testReplica
-	archiveURL string
-	voters     []uint64
+	t              *testing.T
+	replicas       map[uint64]*testReplica
+	archiveURL     string
+	voters         []uint64
+	archivedNumber atomic.Uint64
 
 	mutex sync.Mutex
 	packs []registry.Pack
@@ -130,7 +132,7 @@ func (c *testCluster) listSealed() []registry.Pack {
 
 func (c *testCluster) GetProgress() (packcore.Progress, error) {
 	count := len(c.listSealed())
-	return packcore.Progress{AppliedIndex: statemachine.CommitIndex(count), PackCount: registry.PackNumber(count), ArchiveURL: c.archiveURL}, nil
+	return packcore.Progress{AppliedIndex: statemachine.CommitIndex(count), PackCount: registry.PackNumber(count), ArchiveURL: c.archiveURL, ArchivedNumber: registry.PackNumber(c.archivedNumber.Load())}, nil
 }
 
 func (c *testCluster) ListPacks(after registry.PackNumber, maxCount int) ([]registry.Pack, error) {
@@ -388,4 +390,18 @@ func TestArchivedPackIsReadVerifiedAndAFailingArchiveIsBypassed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(paths[0]))
 	requireUnavailable("no such object")
+}
+
+func TestPackOfAnOldViewIsReadFromTheArchiveOnceVerified(t *testing.T) {
+	c := newCluster(t)
+	pack := c.sealPackOn(3).Pack
+	content, err := c.replicas[3].ReadLocalPack(pack)
+	require.NoError(t, err)
+	bucket, err := archive.Open(t.Context(), c.archiveURL, common.Hash{})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(bucket.Initialize(t.Context()), bucket.Put(t.Context(), archive.GetPackKey(pack.Name), content), c.replicas[3].config.Transport.Close()))
+	c.archivedNumber.Store(1)
+	fetched, err := c.replicas[1].FetchPack(t.Context(), pack)
+	require.NoError(t, err)
+	require.Equal(t, content, fetched)
 }
