@@ -29,8 +29,9 @@ func (c *checker) checkSweeps() {
 				streams[op.StreamID] = &sweepStream{nextSequence: request.GetFromSequence(), filters: map[uint64][]byte{}}
 			}
 			c.checkSweepRecords(op, streams[op.StreamID], response)
-			c.checkSweepProgress(op, response)
-			nextSequences[op.Replica] = response.GetNextSequence()
+			if c.checkSweepProgress(op, response); op.Replica > firstGatewayIndex {
+				nextSequences[op.Replica] = response.GetNextSequence()
+			}
 		}
 	}
 	for replica, next := range nextSequences {

@@ -75,6 +75,13 @@ func runLoad(ctx context.Context, cfg config) ([]*operation, error) {
 	}
 	for gateway := range l.gateways {
 		observers.Go(func() { l.probeGateway(observerContext, gateway) })
+		// The second subscriber joins a relay that is already running.
+		for _, startDelay := range []time.Duration{0, streamDuration / 2} {
+			observers.Go(func() {
+				sleepFor(observerContext, startDelay)
+				l.followSweep(observerContext, firstGatewayIndex-gateway, 0, 0)
+			})
+		}
 	}
 	for index := range l.sources {
 		observers.Go(func() { l.probeConfirmations(observerContext, index) })

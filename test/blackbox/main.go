@@ -39,7 +39,7 @@ func main() {
 	var cfg config
 	flag.StringVar(&cfg.genesisPath, "genesis", os.Getenv("BCR_GENESIS"), "genesis `file`, with the replicas and their CA")
 	flag.StringVar(&cfg.sourceURLs, "source", os.Getenv("BCR_SOURCE"), "comma-separated `URLs` of all sources")
-	flag.StringVar(&cfg.gatewayURLs, "gateway", os.Getenv("BCR_GATEWAY"), "comma-separated `URLs` of gateways, which get half of the claims")
+	flag.StringVar(&cfg.gatewayURLs, "gateway", os.Getenv("BCR_GATEWAY"), "comma-separated `URLs` of gateways, which get half of the claims and relay sweep feeds")
 	flag.StringVar(&cfg.bookPath, "book", "", "`file` with further wallets to monitor, one on each line")
 	flag.StringVar(&cfg.builtinName, "policy", "never-liquidated", "`name` of a built-in policy whose terms do not change during the run")
 	flag.StringVar(&cfg.keyPath, "key", os.Getenv("BCR_KEY"), "key `file` of a funded account")

@@ -13,15 +13,17 @@ import (
 const streamDuration = 7 * time.Second
 
 // repeatStream calls record until it returns true or ctx ends. Each call gets streamDuration, the next
-// protocol, and the replica that is stride further.
+// protocol, and the replica that is stride further. The stride of a gateway is 0.
 func (c *cluster) repeatStream(ctx context.Context, replica, stride int, record func(context.Context, endpoint) bool) {
-	to := endpoint{cluster: c, replica: replica, protocol: replica % len(protocolNames)}
+	to := endpoint{cluster: c, replica: replica, protocol: max(replica, -replica) % len(protocolNames)}
 	retryUntil(ctx, func() bool {
 		streamContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer time.AfterFunc(streamDuration, cancel).Stop()
 		isComplete := record(streamContext, to)
-		to.replica, to.protocol = (to.replica+stride)%len(c.replicas), (to.protocol+1)%len(protocolNames)
+		if to.protocol = (to.protocol + 1) % len(protocolNames); stride != 0 {
+			to.replica = (to.replica + stride) % len(c.replicas)
+		}
 		return isComplete
 	})
 }
