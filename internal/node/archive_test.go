@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,6 +83,24 @@ func TestGatewayUnderLoadSendsPacksToTheArchiveUntilThatFails(t *testing.T) {
 		require.ErrorContains(t, err, "archive")
 		c.requireRefuted(c.sealFalseClaim(longWindowMs))
 		require.NoError(t, getError(c.admin.SetArchive(ctx, &bcrv1.SetArchiveRequest{Url: "file://" + directory})), "the eviction can end while the archive is down")
+	})
+}
+
+// Expected to fail: the health report should name an archive that cannot be read. The test passes while only the metrics and the log show it.
+func TestKnownIssueHealthOmitsAFailedArchive(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory, replica := t.TempDir(), c.newDirectClient(0)
+		require.NoError(t, getError(c.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: "file://" + directory, AllowsEviction: true})))
+		require.NoError(t, os.Rename(directory, filepath.Join(t.TempDir(), "away")))
+		time.Sleep(10 * time.Second)
+		require.Greater(t, c.getMetric("bcr_archive_lag_seconds"), 5.0)
+
+		status, err := replica.GetReplicaStatus(t.Context(), &bcrv1.GetReplicaStatusRequest{})
+		require.NoError(t, err)
+		health, err := replica.GetHealth(t.Context(), &bcrv1.GetHealthRequest{})
+		require.NoError(t, err)
+		require.True(t, status.GetReady())
+		require.NotContains(t, status.String()+health.String(), "archive", "the issue is fixed: remove its row from docs/known-issues.md")
 	})
 }
 
