@@ -123,7 +123,7 @@ func TestRemoteReplicasWithSlowerConnectionsStayReady(t *testing.T) {
 	}
 	meter := c.startLoadMeter(11_000)
 	c.runFor(6 * time.Second)
-	meter.requireLoad(12*time.Second, loadResult{claimsPerSecond: 7000, p99Latency: 5100 * time.Millisecond}, c.hosts)
+	meter.requireLoad(12*time.Second, loadResult{claimsPerSecond: 8000, p99Latency: 5100 * time.Millisecond}, c.hosts)
 }
 
 func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
@@ -131,7 +131,7 @@ func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
 		capacityPercent, offeredPercent, expectedPercent int
 		staysReady                                       bool
 	}{
-		"slightly slower at the highest load": {85, 125, 75, true},
+		"slightly slower at the highest load": {85, 125, 80, true},
 		"much slower at the highest load":     {50, 125, 93, false},
 		"much slower, and just overloaded":    {30, 35, 34, false},
 	} {
