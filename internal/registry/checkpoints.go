@@ -21,7 +21,7 @@ type cachedCheckpoint struct {
 }
 
 func (t *transaction) applyCheckpoint(extension *registrypb.CheckpointExtension) error {
-	signed, err := t.settings.VerifyCheckpoint(extension.GetCheckpoint())
+	signed, err := t.settings.VerifyCheckpoint(extension.GetCheckpoint(), t.rulesVersion)
 	if err != nil {
 		return err
 	}

@@ -34,10 +34,14 @@ func TestCheckpointNeedsDistinctAttestorsAndAConsistencyProof(t *testing.T) {
 }
 
 func TestCheckpointPastTheHeaderLimitIsRefused(t *testing.T) {
-	state := newRegistry(t)
-	signed := state.Chain.SignCheckpoint(20)
-	signed.Height = 1 << 30
-	requireRefusal(t, apierror.LimitExceeded, state.Apply(registry.EncodeCheckpoint(signed, nil)))
+	for rulesVersion, limit := range map[uint32]uint64{4: 1 << 30, 5: 1 << 33} {
+		state := newRegistryWithRules(t, rulesVersion)
+		signed := state.Chain.SignCheckpoint(20)
+		signed.Height = limit
+		requireRefusal(t, apierror.LimitExceeded, state.Apply(registry.EncodeCheckpoint(signed, nil)))
+		signed.Height-- // Its signatures are those of another height.
+		require.NotEqual(t, apierror.LimitExceeded, state.Apply(registry.EncodeCheckpoint(signed, nil)).Err.Reason)
+	}
 }
 
 func TestRepeatedCheckpointChangesNothing(t *testing.T) {

@@ -16,11 +16,11 @@ import (
 )
 
 func (t *transaction) applyConflict(conflict *registrypb.Conflict) error {
-	first, err := t.settings.VerifyCheckpoint(conflict.GetFirst())
+	first, err := t.settings.VerifyCheckpoint(conflict.GetFirst(), t.rulesVersion)
 	if err != nil {
 		return err
 	}
-	second, err := t.settings.VerifyCheckpoint(conflict.GetSecond())
+	second, err := t.settings.VerifyCheckpoint(conflict.GetSecond(), t.rulesVersion)
 	if err != nil {
 		return err
 	}

@@ -183,7 +183,7 @@ func TestDamageIsRepairedFromPeerWhileSourceHangs(t *testing.T) {
 			_, err := damaged.file.WriteAt([]byte("corrupt"), 3*entryBytes+timestampOffset)
 			return err
 		},
-		"misplaced": func(damaged *table) error { return damaged.writeEntries(7, damaged.mapping[:entryBytes]) },
+		"misplaced": func(damaged *table) error { return damaged.writeEntries(7, damaged.mappings[0][:entryBytes]) },
 		"truncated": func(damaged *table) error { return damaged.file.Truncate(0) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,8 +21,8 @@ import (
 const (
 	// tableFileName carries the format version. The table is a cache, so another version starts a new file.
 	tableFileName = "headers-v1.table"
-	// maxEntryCount sizes the mapping, which reserves address space only.
-	maxEntryCount = 1 << 30
+	// minMappedCount sizes the first mapping, which reserves address space only.
+	minMappedCount = 1 << 20
 
 	timestampOffset = common.HashLength
 	checksumOffset  = timestampOffset + 8
@@ -71,10 +72,12 @@ func (e *entry) computeChecksum(tag entryTag) uint32 {
 // Lookups use a read-only mapping. Writes use system calls, so that a full disk is an error and not a signal,
 // and are never synced.
 type table struct {
-	file    *os.File
-	mapping mmap.MMap
-	// entryCount is the length of the file, past which the mapping must not be read.
-	entryCount atomic.Uint64
+	file *os.File
+	// entries is the newest mapping, up to the length of the file.
+	entries atomic.Pointer[[]byte]
+	// mutex serializes the growth of entries. The earlier mappings stay, because a lookup may be reading one.
+	mutex    sync.Mutex
+	mappings []mmap.MMap
 }
 
 func openTable(directory string) (*table, error) {
@@ -88,26 +91,50 @@ func openTable(directory string) (*table, error) {
 	opened := &table{file: file}
 	info, err := file.Stat()
 	if err == nil {
-		opened.entryCount.Store(min(uint64(info.Size())/entryBytes, maxEntryCount))
-		opened.mapping, err = mmap.MapRegion(file, maxEntryCount*entryBytes, mmap.RDONLY, 0, 0)
+		err = opened.extendEntries(uint64(info.Size()) / entryBytes)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map %s: %w", file.Name(), err), file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	return opened, nil
 }
 
-func (t *table) closeFile() error { return errors.Join(t.mapping.Unmap(), t.file.Close()) }
+// extendEntries lets lookups read at least entryCount entries, which the file must have.
+func (t *table) extendEntries(entryCount uint64) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	size := int(entryCount * entryBytes)
+	if len(t.mappings) == 0 || size > len(t.mappings[len(t.mappings)-1]) {
+		mapping, err := mmap.MapRegion(t.file, max(2*size, minMappedCount*entryBytes), mmap.RDONLY, 0, 0)
+		if err != nil {
+			return fmt.Errorf("map %s: %w", t.file.Name(), err)
+		}
+		t.mappings = append(t.mappings, mapping)
+	}
+	if current := t.entries.Load(); current == nil || len(*current) < size {
+		t.entries.Store(new([]byte(t.mappings[len(t.mappings)-1][:size])))
+	}
+	return nil
+}
+
+func (t *table) closeFile() error {
+	err := t.file.Close()
+	for _, mapping := range t.mappings {
+		err = errors.Join(err, mapping.Unmap())
+	}
+	return err
+}
 
 // gatherEntries copies the entry at index heights[i]-firstHeight to entries[i], in a loop short enough for its cache
 // misses to overlap. After an I/O error or a truncation, it leaves the remaining entries unchanged.
 func (t *table) gatherEntries(firstHeight uint64, heights []uint64, entries []entry) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
-	entryCount := t.entryCount.Load()
+	mapped := *t.entries.Load()
+	entryCount := uint64(len(mapped) / entryBytes)
 	for i, height := range heights {
 		if index := height - firstHeight; index < entryCount {
-			copy(entries[i][:], t.mapping[index*entryBytes:][:entryBytes])
+			copy(entries[i][:], mapped[index*entryBytes:][:entryBytes])
 		}
 	}
 }
@@ -119,15 +146,8 @@ func (t *table) readEntries(firstIndex uint64, buffer []byte) {
 }
 
 func (t *table) writeEntries(firstIndex uint64, entries []byte) error {
-	endIndex := firstIndex + uint64(len(entries)/entryBytes)
-	if endIndex > maxEntryCount {
-		return fmt.Errorf("%d headers exceed the table's limit of %d", endIndex, maxEntryCount)
-	}
 	if _, err := t.file.WriteAt(entries, int64(firstIndex*entryBytes)); err != nil {
 		return err
 	}
-	for count := t.entryCount.Load(); count < endIndex; count = t.entryCount.Load() {
-		t.entryCount.CompareAndSwap(count, endIndex)
-	}
-	return nil
+	return t.extendEntries(firstIndex + uint64(len(entries)/entryBytes))
 }

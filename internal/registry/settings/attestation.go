@@ -7,11 +7,17 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// maxHeaderCount bounds what a checkpoint can make every replica allocate for its header table.
-const maxHeaderCount = 1 << 30
+// getMaxHeaderCount bounds what a checkpoint can make every replica allocate for its header table. At four blocks a second, the
+// present limit lasts 68 years.
+func getMaxHeaderCount(rulesVersion uint32) uint64 {
+	if rulesVersion < 5 {
+		return 1 << 30
+	}
+	return 1 << 33
+}
 
 // VerifyCheckpoint decodes message and checks that the current attestor set signed it.
-func (s *Settings) VerifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.SignedCheckpoint, error) {
+func (s *Settings) VerifyCheckpoint(message *bcrv1.SignedCheckpoint, rulesVersion uint32) (ledger.SignedCheckpoint, error) {
 	signed, err := ledger.SignedCheckpointFromProto(message)
 	if err != nil {
 		return signed, err
@@ -20,7 +26,7 @@ func (s *Settings) VerifyCheckpoint(message *bcrv1.SignedCheckpoint) (ledger.Sig
 		return signed, apierror.New(apierror.InvalidArgument,
 			"checkpoint height %d is below the source's first height %d", signed.Height, s.Source.FirstHeight)
 	}
-	if signed.Height-s.Source.FirstHeight >= maxHeaderCount {
+	if maxHeaderCount := getMaxHeaderCount(rulesVersion); signed.Height-s.Source.FirstHeight >= maxHeaderCount {
 		return signed, apierror.New(apierror.LimitExceeded, "checkpoint at height %d attests more than %d headers", signed.Height, maxHeaderCount)
 	}
 	return signed, s.Attestors.VerifyCheckpoint(s.Source.ID, signed)
