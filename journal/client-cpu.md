@@ -32,6 +32,9 @@ The first two changes are clear gains. The last two are within the noise, apart 
 **The target of 150 µs is missed.** The profile of the mix is now flat: system calls 16%, allocation 14%, the signature 12%, copying and clearing memory 12%, TLS encryption 8%. An average claim is about 36 kB,
 which the client downloads, decodes, encodes and uploads. The next step would be to pass those bytes through without a copy, or to let the source send them to a gateway itself.
 
+A later profile was as flat. Passing the bytes through would save at most the two copies in Connect's codec, about 6% of it, and was not built. With a sharded source the client also [merges the parts](claim-parts.md), which adds about 180 µs
+on a busy machine. On separate machines, receiving and sending 35 kB takes 260 µs by itself, so the target is out of reach there while proofs pass through the client.
+
 ## Rejected
 
 - **Counting the calls of the whole process** gave the third row. But unrelated clients in one process would then delay each other's calls, so a client now counts its own claims. That version was not kept.

@@ -36,7 +36,7 @@ sized once, the ballast gains 0 to 3%. Batches from the Go client took 1,232 to 
 
 Considered: a sorted list of (subject, emitter, group) in each table, for a search in constant time. It would add 10 bytes an event, and the scan that it replaces is 4% of a proof.
 
-## What stands in the way of 300 µs
+## What stood in the way of 300 µs
 
 10,000 members took 3.0 µs each on one core of the busy machine, without HTTP. The profile is flat:
 
@@ -54,3 +54,36 @@ adds the [calls between shards](source-shards.md#calls-between-shards), and send
 
 On the cluster, 8 shards took about 2,300 µs a claim in all, against 2,600 to 2,700 with format 1 and no batches (one run and two). That run was partly uncached, overloaded and short of
 processors: see [Proofs from uncached files](uncached-proofs.md#what-is-left). Proving was 34% of its first 10 s, of which half was loading tables.
+
+## Format 3
+
+Three changes to that profile:
+
+- **A checksum replaces the hashed path.** Each group stores 32 bits over its top node, its siblings and the event count. A proof hashes its group and compares that, instead of hashing about six more nodes.
+  It detects accidental corruption only, which is all that the root in the same table did. The registry verifies every proof anyway.
+- **A filter of subject and emitter** for each group rejects most false candidates before their events are read. The emitter filter could not, because the busiest token is in nearly every group.
+- **Groups of 2** where the tables then stay under 12 GB: from 12 shards of the `full` chain.
+
+`BCR_BENCH_SOURCE=... go test ./internal/source/simulated -run '^$' -bench Prover/distinct -cpu 1`, on 300,000 blocks, in ns a member. Runs one after another differed by a third and showed nothing.
+So all variants ran at the same time on one core, and each time is divided by their number. Three rounds, at a load average of about 50:
+
+| Variant | ns a member | Bytes an event |
+|---|---|---|
+| Format 2, groups of 4 | 3,345; 3,258; 3,488 | 23 |
+| Checksum and filter, groups of 8 | 3,798; 3,782; 4,030 | 14 |
+| The same, groups of 4 | 2,517; 2,730; 2,674 | 25 |
+| **Groups of 2** | 2,238; 2,371; 2,390 | 47 |
+| Whole trees (`minGroupSize = 1`) | 2,167; 2,248; 2,324 | 89 |
+| Groups of 2, read back into huge pages (`MADV_HUGEPAGE` in `extendMapping`) | 2,607; 2,525; 2,739 | 47 |
+
+Three more rounds, at a load average of about 100. Each row includes those above it:
+
+| Variant | ns a member |
+|---|---|
+| Format 2, groups of 4 | 5,249; 5,677; 5,172 |
+| Groups of 2 as above | 3,564; 4,352; 3,621 |
+| A quarter of the calls of `mincore` | 3,523; 4,225; 3,536 |
+| **Prefetching a group's siblings before its events are read** | 3,306; 3,743; 3,283 |
+
+Wrong guesses: whole trees were expected to be several times faster, as in the prototype. They gain 3 to 5% over groups of 2, because the sibling that they need not compute is one more cache miss. Huge pages were expected to
+save misses of the TLB, and were slower; we did not find why. The checksum and the filter were not timed separately.

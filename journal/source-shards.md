@@ -54,7 +54,16 @@ The 7,700 s of CPU of an undivided build would take 120 s on 64 cores. Shard 0 i
 postings. Spreading those would make a series claim's count a sum over shards with different checkpoints, and change the meaning of existing shard
 directories. It was left, since the target was 10 minutes. Four responses to shard 0 also broke off while it was saturated, and were scanned again.
 
+On 16 shards, shard 0 took 342 s and the others 190 s. Its log showed that half of the difference was idle time: for 72 s of its last merge, it waited for one worker that had the list of a busy token, which had started in
+hash order. A merge now starts the longest partitions first. Encoding shard 0 of the `medium` chain again on 4 busy cores (`./internal/index/encode`, `Merge`) went from 2.7, 2.7 and 2.3 s to 2.6, 1.8 and 1.7 s.
+
+Eight machines copied the index at 50 MB/s each, because all took the same shard at the same time. A download now takes six shards at once. Shard 0's link still bounds it, at about 20 s for each machine that copies (arithmetic).
+
+The spool keeps a stripe's runs for one replica of each shard. A second row of replicas that preferred the first row would have every stripe scanned again for each shard, so each row lists itself first.
+
 ## Calls between shards
+
+The Go client now [avoids these calls](claim-parts.md).
 
 Eight shards of the `medium` chain shared 5 cores with 512 callers (`BenchmarkRunningSource`), at load averages of 67 to 220. The figures are µs of CPU for a claim of the standard mix, summed over
 the shards. The machine's load changed them by a factor of 2, so only neighbors in one run compare.

@@ -33,7 +33,7 @@ has only about six faults. A task of under 9 blocks tests nothing.
 Not built: a flag that a slow task sets, which a preempted thread would also set; `pread` from many goroutines, which cost 40% on cached tables in [Proving](proving.md); and
 reading all files at start, which does not help once they exceed the memory.
 
-## What is left
+## On the cluster
 
 **The target is missed on the cluster under load.** In one run of the whole book on 8 shards without replicas, the machines had dropped much of their page cache while idle, and
 each shard read 4 to 6 GB of its about 11. Large claims took 0.13 s at the median and 19 s at p99, including refusals and retries. In an earlier run, with format 1 and up to 1.4 GB
@@ -43,4 +43,18 @@ The run does not isolate the disk. It was a closed loop that the shards refused 
 waits for every shard. In the worst 20 s, the slowest shard's disk was 70 to 85% busy and it lost 4 of 8 cores, while others idled. Single large claims on an otherwise idle
 cluster were not measured.
 
-The index still faults in pages of 2 MiB, one at a time. To try next: a replica of each shard, so that a slow one is hedged; reading the files ahead when they fit the memory; and groups of 8.
+## Reading the file back
+
+Under load, nearly every page is needed within seconds, so random reads only fetch the whole file in the slowest order. The first miss now starts one sequential pass, if the file is at most half of the memory. A miss is also
+remembered for a second, so that small tasks prefetch too, and one page in 64 is tested.
+
+Eight new processes on the `medium` chain had a random half of their tables evicted, and served 6,000 claims to 512 callers on 4 busy cores (`RunningSource/routed`). Three alternating rounds:
+
+| | p99, s | Slowest, s |
+|---|---|---|
+| b6730c29 | 4.5; 3.5; 2.8 | 7.0; 6.4; 4.4 |
+| Now, with tables of twice the size | 2.3; 1.4; 1.4 | 3.3; 2.3; 1.8 |
+| Now, all cached, in other rounds | 0.8; 0.6; 0.7 | 1.5; 1.2; 1.3 |
+
+The second row includes [parts from the shards](claim-parts.md), so the pass was not timed by itself. **The target of 0.5 s is missed,** here even with cached files, since 512 callers queue for 4 cores. On the cluster, a pass over 9 GB would take
+10 to 25 s, and claims are slow until then. The index still faults in pages of 2 MiB, one at a time.
