@@ -87,3 +87,6 @@ Three more rounds, at a load average of about 100. Each row includes those above
 
 Wrong guesses: whole trees were expected to be several times faster, as in the prototype. They gain 3 to 5% over groups of 2, because the sibling that they need not compute is one more cache miss. Huge pages were expected to
 save misses of the TLB, and were slower; we did not find why. The checksum and the filter were not timed separately.
+
+**For real blocks** the checksum and the filter apply, but not the small groups: decompressing a frame of 64 events dominates. `./internal/source/evm`, `Prover` went from 13.7, 12.7 and 12.1 µs a member to 10.8, 10.8 and 10.7.
+So the figures of the simulated chain understate a real source's cost about fourfold.
