@@ -24,3 +24,11 @@ Speed: not measured.
 |---|---|---|
 | Hosts within their shares fill a pool with complete refutations, or the listener with open streams | A replica cannot tell those from an honest host's. To revoke them while the clock runs would take the guaranteed share from a refuter, and so weaken P2. Smaller shares would only raise the number of hosts. | `TestKnownIssueManyHostsExhaustRefutationCapacity`, for the refutations |
 | A flood of handshakes from a designated watcher's address delays its new connections | The credential arrives after the handshake. In the ClientHello it would be a bearer token in plaintext. Go's TLS server reads a session ticket only after the key exchange, which is the cost to limit. Nothing was built. Open connections are not affected, and claims wait for the watchers. | `TestKnownIssueHandshakeFloodDelaysWatcherOnSameHost` |
+
+## A burst of complete refutations
+
+A refutation that waited for a worker could not be revoked, so one host took three quarters of the budget and a few more the rest. A request now displaces the oldest queued one of a host that is over its
+guaranteed share, which that host's refusal never counted against the clock. In `TestBurstOfQueuedRefutationsStopsTheClockOnlyFromAHostForEachShare` the clock stops at 253 hosts in place of 59.
+
+The target was ten times the flood, and this is 4.3 times for a burst, and no more than 1.3 for a flood that lasts. I did not measure it on running processes. The rest needs a share of a tenth, which would be four refutations and six
+connections for each host, and so weaken P2 for refuters behind one proxy, or else ten times the memory and the connections. I did neither.

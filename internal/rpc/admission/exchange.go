@@ -241,11 +241,30 @@ func (e *exchange) getWorkers(group workerGroup) *scheduler {
 
 // holdWorker takes a worker for decoding or encoding, which happen inside Connect.
 func (e *exchange) holdWorker(ctx context.Context, group workerGroup) error {
-	err := e.getWorkers(group).acquireWorker(ctx, e.principal, e.address)
+	workers := e.getWorkers(group)
+	err := e.waitForWorker(ctx, workers)
 	if err == nil {
-		e.worker = e.getWorkers(group)
+		e.worker = workers
 	}
 	return err
+}
+
+// waitForWorker takes one of workers. An error is a refusal.
+func (e *exchange) waitForWorker(ctx context.Context, workers *scheduler) error {
+	if !e.class.revokesQueued {
+		return workers.acquireWorker(ctx, e.principal, e.address)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e.memory.setAbort(cancel, false)
+	err := workers.acquireWorker(ctx, e.principal, e.address)
+	if isValid := e.memory.setAbort(nil, false); isValid {
+		return err
+	}
+	if err == nil {
+		workers.addIdle(1)
+	}
+	return errFull
 }
 
 func (e *exchange) releaseWorker() {

@@ -78,6 +78,9 @@ type limits struct {
 	hasLargeResponses, queuesDownloads bool
 	// chargesOnArrival charges no memory for the part of a body that its client has only announced.
 	chargesOnArrival bool
+	// revokesQueued lets a request displace one that waits for a worker, if that one's principal holds more, and over its guaranteed
+	// share. A handler must then wait for one worker at a time, and before its first effect.
+	revokesQueued bool
 	// isBidirectional passes the body of a stream to its handler as it arrives.
 	isBidirectional bool
 	// ignoresBody discards a body of any size. startsOnWorker runs the handler on a worker until its first output.
@@ -103,7 +106,7 @@ var claims = &limits{
 var table = []*limits{claims, {
 	// One host can have 30 claims refuted from 280 connections at once.
 	name: "refutations", capacityBytes: 256 * mib, overheadBytes: 16 * kib, maxRequestBytes: 64 * kib, workers: refutationWorkers, chargesOnArrival: true,
-	maxHeaderBytes: maxRefutationHeaderBytes, procedures: []string{api.RegistryServiceRefuteProcedure},
+	revokesQueued: true, maxHeaderBytes: maxRefutationHeaderBytes, procedures: []string{api.RegistryServiceRefuteProcedure},
 }, {
 	name: "reads", capacityBytes: 128 * mib, overheadBytes: 16 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers, hasLargeResponses: true,
 	procedures: []string{
