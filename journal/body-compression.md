@@ -26,3 +26,5 @@ The simulated amounts are random. Round amounts of a real chain, and data that i
 that was not measured. zstd remains only to read the bodies of v0.1.0.
 
 `go test ./internal/node/packs/packcodec -run '^$' -bench Compress` measures the chosen encoding.
+
+Comparing and copying repeated words inline, without a call (9f391cea), was not kept. In three rounds on one busy core, compression went from 102, 107 and 112 ns a member to 95, 97 and 108, and decompression from 128, 136 and 150 to 122, 129 and 130.
