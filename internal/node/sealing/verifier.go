@@ -132,7 +132,7 @@ func (v *Verifier) submitAfterPrecheck(work *verification) {
 	}
 	view, err := v.headers.WaitForHeight(work.Context, work.candidate.Claim.ThroughHeight)
 	if err == nil {
-		err = admission.RunLargeTask(work.Context, func(yield func() error, _ admission.Suspender) error { return v.verifyMembers(work, view, yield) })
+		err = admission.RunLargeVerification(work.Context, func(yield func() error) error { return v.verifyMembers(work, view, yield) })
 	}
 	if err != nil {
 		work.Respond(nil, err)

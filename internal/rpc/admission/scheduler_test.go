@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
+
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -111,6 +113,21 @@ func TestLargeTaskPrecedesOnlyTheSmallTasksOfItsOwnHost(t *testing.T) {
 		require.GreaterOrEqual(t, otherTaskCount.Load(), int64(sliceCount/2))
 		cancel()
 		time.Sleep(timeSlice)
+	})
+}
+
+func TestLargeVerificationIsRefusedBeforeItsClientTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Config{})
+		ctx, verifications := newHandlerContext(t.Context(), gate, principal{name: "host"}), gate.workers[largeVerificationWorkers]
+		require.NoError(t, RunLargeVerification(ctx, func(yield func() error) error {
+			time.Sleep(2 * verificationQueueTimeout) // The timeout covers only the wait.
+			return yield()
+		}))
+		verifications.addIdle(-verifications.idleCount)
+		startTime := time.Now()
+		require.Equal(t, apierror.Overloaded, apierror.ReasonOf(RunLargeVerification(ctx, nil)))
+		require.Equal(t, verificationQueueTimeout, time.Since(startTime))
 	})
 }
 

@@ -59,6 +59,8 @@ const (
 	maxConcurrentClaims = 1024
 	// busyBulkReadDivisor keeps bulk reads from overloading a replica at 70% of its capacity.
 	busyBulkReadDivisor = 4
+	// verificationQueueTimeout is below the 3 s after which a client gives up an attempt, and takes a gateway for failed.
+	verificationQueueTimeout = 1500 * time.Millisecond
 	// queueTimeout is below the 1 s after which common clients send a body without "100 Continue".
 	queueTimeout = 750 * time.Millisecond
 )
@@ -202,6 +204,8 @@ const (
 	controlWorkers
 	// A large task needs one of largeTaskWorkers besides a worker of its class, so small tasks never wait behind large ones.
 	largeTaskWorkers
+	// largeVerificationWorkers replace them for claims. Small claims get a bulk worker between two slices. See journal/large-claim-starvation.md.
+	largeVerificationWorkers
 	// decodeWorkers verify credentials, and decode requests over progressBytes.
 	decodeWorkers
 	// smallMessageWorkers decode smaller requests, parse scopes, and encode responses of up to largeBytes.
@@ -212,14 +216,15 @@ const (
 func newWorkers() [workerGroupCount]*scheduler {
 	processorCount := runtime.GOMAXPROCS(0)
 	workers := [...]*scheduler{
-		bulkReadWorkers:     newScheduler(processorCount - 1),
-		bulkWorkers:         newScheduler(processorCount - 1), // One processor stays free for refutations and consensus.
-		refutationWorkers:   newScheduler(processorCount / 2),
-		readWorkers:         newScheduler(processorCount),
-		controlWorkers:      newScheduler(1),
-		largeTaskWorkers:    newScheduler(processorCount / 2),
-		decodeWorkers:       newScheduler(min(processorCount/2, 2)),
-		smallMessageWorkers: newScheduler(processorCount),
+		bulkReadWorkers:          newScheduler(processorCount - 1),
+		bulkWorkers:              newScheduler(processorCount - 1), // One processor stays free for refutations and consensus.
+		refutationWorkers:        newScheduler(processorCount / 2),
+		readWorkers:              newScheduler(processorCount),
+		controlWorkers:           newScheduler(1),
+		largeTaskWorkers:         newScheduler(processorCount / 2),
+		largeVerificationWorkers: newScheduler(processorCount - 1),
+		decodeWorkers:            newScheduler(min(processorCount/2, 2)),
+		smallMessageWorkers:      newScheduler(processorCount),
 	}
 	workers[bulkReadWorkers].parent = workers[bulkWorkers]
 	return workers
