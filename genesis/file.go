@@ -3,6 +3,7 @@ package genesis
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -38,6 +39,9 @@ func Load(path string) (*Genesis, error) {
 
 // Parse decodes and validates the content of a genesis file.
 func Parse(content []byte) (*Genesis, error) {
+	if IsChainsFile(content) {
+		return nil, errors.New("expected the genesis.json of one chain, not a chains.json")
+	}
 	parsed, err := decodeDocument(content)
 	if err != nil {
 		return nil, err

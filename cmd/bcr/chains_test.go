@@ -58,7 +58,7 @@ func TestFrozenOrStoppedChainDoesNotHoldUpAnother(t *testing.T) {
 	const firstWallet, secondWallet = "0x1111111111111111111111111111111111111111", "0x2222222222222222222222222222222222222222"
 	operator.requireRefusal(`frozen`, "claim submit --chain ethereum --wallet %s", firstWallet)
 	require.Regexp(t, `Status +FINAL`, operator.runCommand("claim submit --chain base --wallet %s --wait", firstWallet))
-	operator.requireRefusal(`(?s)== ethereum ==.*FROZEN.*== base ==`, "cluster status --require-clean")
+	operator.requireRefusal(`(?s)== ethereum ==.*FROZEN.*== base ==.*exit code 1 for ethereum`, "cluster status --require-clean")
 	operator.waitForOutput(`CLEAN is available`, "cluster status --chain base")
 
 	require.NoError(t, ethereum.Hosts[0].Pause())

@@ -71,7 +71,7 @@ func runChainTasks(command *cobra.Command, tasks []chainTask) error {
 	for _, task := range tasks {
 		results = append(results, startChainTask(command, task))
 	}
-	var failedNames []string
+	var failedNames, exitCodes []string
 	var outputErr error
 	exitCode, output, separator := 0, command.OutOrStdout(), ""
 	for _, result := range results {
@@ -86,12 +86,17 @@ func runChainTasks(command *cobra.Command, tasks []chainTask) error {
 		if result.Error != "" {
 			failedNames = append(failedNames, result.Name)
 			fmt.Fprintln(newChainWriter(command.ErrOrStderr(), result.Name), result.Error)
+		} else if result.ExitCode != 0 {
+			exitCodes = append(exitCodes, fmt.Sprint(result.ExitCode, " for ", result.Name))
 		}
 	}
 	if isJSONRequested(command) {
 		encoder := json.NewEncoder(output)
 		encoder.SetIndent("", "  ")
 		outputErr = encoder.Encode(map[string]any{"chains": results})
+	}
+	if len(exitCodes) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "bcr: exit code %s\n", strings.Join(exitCodes, ", "))
 	}
 	if len(failedNames) > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "bcr: failed on %d of %d chains: %s. Remove the cause, and repeat the command.\n", len(failedNames), len(tasks), strings.Join(failedNames, ", "))

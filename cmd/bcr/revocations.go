@@ -14,9 +14,9 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// importRevocations is revocation.Import for each chain of root.
+// importRevocations is revocation.Import for the chain of --chain, or else for each chain of root.
 func (f *connectionFlags) importRevocations(command *cobra.Command, root provision.Layout, isPublished bool) error {
-	chains, err := root.ListChains()
+	chains, err := root.SelectChains(f.chainName)
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, root provisi
 		config := revocation.ImportConfig{
 			Layout: chain.Layout, Copies: copies, TrustsCopies: command.Flags().Changed("genesis"), IsPublished: isPublished, Warnings: command.ErrOrStderr(),
 		}
-		if len(chains) > 1 {
+		if root.HasSeveralChains() {
 			config.Warnings = newChainWriter(config.Warnings, chain.Name)
 			config.TrustsCopies = config.TrustsCopies && hasCopy(copies, chain.Layout)
 		}
@@ -42,7 +42,7 @@ func (f *connectionFlags) importRevocations(command *cobra.Command, root provisi
 			err = revocation.Import(command.Context(), config)
 			config.Registry.Close()
 		}
-		if err != nil && len(chains) > 1 {
+		if err != nil && root.HasSeveralChains() {
 			return fmt.Errorf("chain %s: %w", chain.Name, err)
 		} else if err != nil {
 			return err
