@@ -57,9 +57,10 @@ In another terminal:
   export BCR_TOKEN_FILE=%[5]q
   bcr cluster status
   bcr claim submit --chain %[6]s --wallet %[3]s --wait
-  bcr verdict --wallet %[3]s
+  bcr verdict --chain %[6]s --wallet %[3]s
   bcr series add --first-height 0
 
+Within seconds of that, every wallet has a verdict on all chains: bcr verdict --wallet %[3]s
 Each replica URL also serves the explorer. The cluster is ready; press Ctrl-C to stop it.
 `
 

@@ -196,3 +196,16 @@ func TestDevRefusesABasePortThatItCannotUse(t *testing.T) {
 	require.NoError(t, cmp.Or(dev.Process.Signal(os.Interrupt), dev.Wait()))
 	require.Contains(t, runDev(directory, takenPort), "holds a cluster with the base port")
 }
+
+func TestDevRunsSeveralChainsAndAddsOneToAnExistingCluster(t *testing.T) {
+	directory := t.TempDir()
+	for _, arguments := range [][]string{nil, {"--chain=base"}, nil} {
+		dev, suggestions := startDev(t, directory, append(arguments, "--sweep-threshold=1")...)
+		if provision.Layout(directory).HasSeveralChains() {
+			require.Regexp(t, `(?s)== ethereum ==.*== base ==.*Verdict +CLEAN.*== base ==\nActive series`, runShell(t, suggestions))
+		}
+		require.NoError(t, dev.Process.Signal(os.Interrupt))
+		require.NoError(t, dev.Wait())
+	}
+	require.FileExists(t, provision.Layout(directory).ChainsPath())
+}
