@@ -52,6 +52,25 @@ No systemd ran the units, so the slices' weights are unmeasured. `systemd-analyz
 
 An idle chain costs a host 0.21 cores and 0.6 GB of anonymous memory, of which 0.39 GB is the source's. That is a simulated chain with a block every second, on a busy machine.
 
+## Capacity
+
+`scripts/measure-chains` runs `workloads/chains.json` on several registries at once: five replicas, a source and three watchers each, with 256 closed-loop borrowers, proofs built
+beforehand, claims of at most 100 members, one verdict a claim and no fault. The harness starts each registry as a cluster of its own. That has the processes of a deployment's
+chains, which share only files of keys. The cores also run the generators. The rows alternated, three runs of 15 s each, at 739ee834 on a machine whose other cores were busy. No run had a violation.
+
+| Chains | Cores | Settled a second, in all | Replicas' CPU time for a claim, µs | Slowest refutation, s |
+|---|---|---|---|---|
+| 1 | 1 | 462, 601, 617 | 1,169 to 1,589 | 0.45 |
+| 2 | 1 each | 981, 1,018, 930 | 1,442 to 1,614 | 0.68 |
+| 3 | 1 each | 1,277, 1,505, 1,560 | 1,471 to 1,603 | 0.62 |
+| 1 | 3 | 1,904, 1,888, 2,257 | 936 to 1,090 | 0.22 |
+| 2 | 3, shared | 1,880, 1,798, 1,809 | 1,153 to 1,246 | 0.45 |
+| 4 | 3, shared | 1,455, 1,314, 1,464 | 1,435 to 1,544 | 1.09 |
+
+With a core for each, three chains settle 2.5 times the median of one. But on cores that one chain already saturates, further chains only divide them: two settle 5% less in all, and four 24% less.
+A claim then costs more, probably because each registry's fixed work and batches are spread over fewer claims. Each chain got within 14% of an equal share.
+So chains add capacity only together with cores, or once one registry's serial limit is reached, which three cores are far from.
+
 ## Sizes
 
 No real chain was within reach, so the guide's table multiplies unit costs by estimated counts.
