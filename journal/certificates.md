@@ -53,3 +53,27 @@ A flood of 200 clients with 10,000-wallet books peaks at 419 MiB on the proposin
 | A wallet in a book of 2M (21 siblings) | 72,050 | 99,315 |
 
 The contract stores only the hash of the signer set, and takes the registry, chain and policy from immutables instead of calldata.
+
+## A book of 2M wallets on 8 cores
+
+All five replicas evaluated and hashed every wallet, and the command hashed it twice. The limit is three signers' and the command's five Keccak trees, of four permutations a leaf: about 1 s on 8 cores.
+
+`go test ./cmd/bcr -run '^$' -bench CertifyBook -benchtime 1x`, with five replicas and the command on 8 cores of an AMD EPYC. A series covers every wallet. Old and new alternated, three runs each.
+
+| | 9503838d | 907a1807 |
+|---|---|---|
+| With a certificate, s | 19.7 to 21.6 | **7.2 to 7.7** |
+| Its CPU time a wallet, µs: replicas; command | 37 to 43; 11.2 to 11.7 | 10.0 to 11.0; 7.2 to 7.8 |
+| Without a certificate, s | 5.5 to 5.8 | 3.3 to 5.0 |
+| One evaluation of a wallet with a claim of its own, µs: alone; in a batch (`TwoMillionWallets`) | 6.8 to 7.8; 5.9 to 6.3 | 5.8 to 6.3; 3.9 to 4.2 |
+
+| Change | Gain by itself |
+|---|---|
+| The proposer asks a random majority, one more signer for each refusal, and all after 0.2 s and four times its own time. It asks those last that failed in the past 10 s. | Three evaluations and trees in place of five. Single verdicts still ask all, because their latency counts. |
+| Four Keccak lanes at once, with circl | A tree takes 2.0 µs a leaf in place of 6.8, in one run on a busy machine |
+| Wallets without claims and events share one evaluation. Searches and reads of nodes reuse their memory, and rows are prefetched. | The last two rows above |
+| The proposal has binary verdicts | Decoding messages was 5% of the replicas' time |
+| The command hashes the whole tree on every core, and writes its leaves without `fmt` | Not timed apart |
+
+A book in which each wallet has a claim of its own was not timed as a whole. By the last row it needs about 10 µs a wallet more, or 2.5 s. The command keeps only 5 of the 8 cores busy
+on average, because it reads the book and writes the certificate on one.

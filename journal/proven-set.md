@@ -72,4 +72,5 @@ In the run of 2M claims on separate machines, a profile of one replica had 1.9% 
 - The first query with a narrower filter than a wallet's separate claims loads each of them that it overlaps. That is bounded by the wallet's distinct events, and happens once on each replica.
 - A page of a history loads one body for each claim that first proved one of its events. False claims with interleaved members on a wallet of a million events can make that 100.
 - While the set is rebuilt, the cost again grows with the wallet's claims, by their positions and not their bodies.
+- A verdict also uses the set, [after an unfreeze](bug-unfreeze-uncovers-older-event.md).
 - If a seal carried its members' kinds, neither a merge nor a check would need a body. A count of events for a credit summary would still have to read the separate claims' positions.

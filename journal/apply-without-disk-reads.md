@@ -1,0 +1,99 @@
+# Apply without disk reads
+
+[format-5.md](format-5.md) has the commands and the migration. The notes of the first implementation were lost, so every figure here is either that of a prototype
+(f30c26c8) or was measured again on the finished code. What the single steps of that implementation gained is not known.
+
+## Problem
+
+On separate machines, [apply took 70 to 79 µs a claim](whole-book-on-separate-machines.md), and every other stage waited for it. With an account for each borrower and conditional
+seals, a claim looked up its id, its balance, its condition and its wallet in Pebble. At 50,000 claims a second the thread has 20 µs for each, and a replica that catches up
+needs far less. The target was 6 µs, including ticks, refutations and settlement.
+
+The limit, by estimate: six cache misses of 0.1 µs, which can overlap, 1.1 kB copied and checksummed, and a fiftieth of a refutation's 20 hashes. That is about 1.5 µs.
+
+## Options
+
+Prototypes, each by itself, with 6M claims and 2M wallets:
+
+| Option | µs a claim on the serial thread |
+|---|---|
+| Apply of v0.5.0: with 256 accounts and unconditional seals; with own accounts and conditional seals | 16.5; 50 to 54 |
+| Larger batches; four workers by subject | 54; 48 to 50 |
+| Parallel decoding and prefetch | 20, and 33 to 35 of wall time |
+| Balances and conditions in memory | 13 to 17 |
+| File-mapped tables and an append-only wallet record, on one thread | 2.7, without match keys, refutations, snapshots, growth or recovery |
+
+The last one was built, but without mapped files. These are its parts:
+
+| Part | What apply no longer does |
+|---|---|
+| `addresstable`: one row for each address, in append-only deltas over a cache of fixed size | Read or write a key for each balance and wallet. A view is a length of the newest delta. |
+| `walletrecord`: one immutable node for each claim | Read a wallet's spans. The node is written in the background. |
+| `hashindex`: the newest entries in memory | Look up an id or a condition on disk. The proposer says from which commit index on it must look. |
+| `recentclaims`: the terms of the open claims | Read a claim to settle it |
+| The commit runs beside the next transaction | Insert into Pebble's skip list |
+| Each 32 seals prefetch their rows and slots | Wait for one cache miss at a time |
+
+## Results
+
+`go test ./internal/registry -run '^$' -bench 'Apply$' -benchtime 1x -retained 6000000 -measured 500000` at 907a1807, on 8 cores of an AMD EPYC without other tenants, beside two other
+benchmarks on further cores. Claims are conditional, have the standard mix and 2M accounts, and 2% are refuted. Ranges are of three runs, in µs a claim.
+
+| Case, in batches of 100 | Serial | Wall | Background | Longest Apply, ms | Bytes written |
+|---|---|---|---|---|---|
+| Uniform wallets | **4.6 to 4.9** | 4.9 to 5.3 | 9.5 to 11.1 | 9 to 14 | 1,670 to 1,790 |
+| Zipf exponent 0.8 | **4.7 to 5.0** | 5.6 to 5.8 | 12.9 to 15.8 | 6 to 9 | 2,200 to 2,400 |
+| One account pays for 90% | **5.1 to 5.3** | 5.8 to 6.1 | 13.6 to 17.2 | 7 to 10 | 2,020 to 2,130 |
+| Batches of 10 | 11.1 to 11.9 | 22 to 23 | 22 to 26 | 10 to 11 | 1,880 to 2,040 |
+
+The state keeps about 1,100 of those bytes. On three cores of a machine at a load average of 60 to 90, the serial time was 6.0 to 8.2 µs, and one Apply took 169 ms.
+Of a background of 15.5 µs there, compactions took 6.0, folding the deltas 2.5, flushes 1.9, the commit 1.6, the index 1.0 and the append-only files 0.8.
+
+Small batches cost more, because each commit wakes a goroutine and takes a Pebble snapshot. A replica that falls behind applies larger ones.
+
+### In a replica
+
+The whole book on five replicas of 8 shared virtual cores, at d7e49ac1, which precedes the changes below. These are profiles of 10 s in which about 67,000 claims were sealed, so batches were small.
+
+| Work | µs a claim on each replica |
+|---|---|
+| Apply | 14 |
+| Pebble's flushes and compactions | 13 |
+| The commit; the append-only files, the folds and the index | 4.5; 3.9 |
+| The proven set | 3.4 |
+| A fifth of the reads: verdict; the proposer's checks; plan and omission check; refutations | 5.9; 5.2; 4.3; 1.4 |
+| **Sum** | **55** |
+
+That is 3 times the benchmark's figure without reads, and most of the 70 µs that a replica should need for everything. Over two whole runs, the apply thread of a replica that was not restarted was busy for
+12 to 27 µs a claim, and in one case 40, on hosts that withheld up to two thirds of the CPU time. On the replica whose histogram was read, one of 26,161 batches took over 0.1 s. It is no longer the stage that others wait for.
+
+## Later changes
+
+The first two rows are three alternating runs with 2M retained claims on the busy machine, whose load moved the baseline between 6.1 and 8.3 µs.
+
+| Change | Result | Kept |
+|---|---|---|
+| An omission's proof in binary form, and its API form only for the proposer | 0.1, 0.5 and 0.7 µs less, and 22 bytes of log. On the quiet machine the gain is within the noise. | Yes: it is 50 times that for a refutation |
+| Huge pages for the address table (eaecfd9d) | 0.2, 0.4 and 0.9 µs less, of which the last is mostly a falling load. No gain in the background or in reads. | No: 5% does not pay for code that only Linux has |
+| A view's readers share their idle iterators | In the replicas' profile, opening one was 60% of the lookup of a new id. The benchmark's check went from 8.1 to 8.4 µs to 7.3 to 8.3. | Yes |
+| A wallet's first claim needs no seek in the proven set | That seek was half of its upkeep in the profile. Not timed again. | Yes |
+| Uncached rows are read through Bloom filters | With 3M addresses for 2M slots, one run each: a new wallet 21.9 to 14.7 µs, a known one 12.5 to 11.4 | Yes |
+
+## Memory
+
+| Replica | Peak resident |
+|---|---|
+| The benchmark, with its generator: 8M claims, 2M addresses | 1.6 to 1.8 GiB |
+| One replica with 9M claims on 8.6M wallets, which fill the cache, under more claims and transfers than it could take | 2.1 GiB |
+| The five above, with 2M genesis balances, at the end of the book | 2.5 to 3.0 GiB |
+
+The tables have fixed limits, but Go lets the heap grow to twice its live size. The last row had a heap goal of 2.6 GiB with half of the cache, so a full one would have passed 4 GiB.
+A replica now sets a soft limit of 3 GiB, which rises if the live heap exceeds three quarters of it: a fixed limit would make collections continuous. No run has reached that limit yet.
+
+## Limits and wrong guesses
+
+- **Beyond 8M addresses, apply reads Pebble again.** After a restart with more rows than slots, the cache cannot rule out any address. The replica with 8.6M wallets took **66 µs** a claim
+  at 2,500 a second, in very small batches on shared cores. I expected the Bloom filters to fix that, and they did not: 60% of such a read is the search of the memtable's skip list, with cold caches.
+  A filter of all addresses would need a scan at each start, or a stored form. A third party needs 8M bonded claims or transfers to get there.
+- A third of the time of a verdict on a wallet with one claim is two `pread` calls for its node. Mapping the files would turn a read error into a signal.
+- Overlapping claims whose packs are only in the archive stay pending in the proven set, so a query reads the positions of each.
