@@ -130,8 +130,12 @@ func runDevClusters(command *cobra.Command, config devnet.Config, chains []chain
 		return err
 	}
 	defer deployment.Close()
-	for _, cluster := range deployment.Clusters {
-		waitForDevCluster(command, cluster)
+	for i, cluster := range deployment.Clusters {
+		warnings := command.ErrOrStderr()
+		if len(deployment.Clusters) > 1 {
+			warnings = newChainWriter(warnings, deployment.Names[i])
+		}
+		waitForDevCluster(command.Context(), cluster, warnings)
 	}
 	select {
 	case <-command.Context().Done():
@@ -162,13 +166,13 @@ func startDevClusters(ctx context.Context, config devnet.Config, definitions []c
 }
 
 // waitForDevCluster waits until claims can be prepared and verdicts are current, or reports why they are not.
-func waitForDevCluster(command *cobra.Command, cluster *devnet.Cluster) {
-	indexCtx, cancel := context.WithTimeout(command.Context(), devIndexTimeout)
+func waitForDevCluster(ctx context.Context, cluster *devnet.Cluster, warnings io.Writer) {
+	indexCtx, cancel := context.WithTimeout(ctx, devIndexTimeout)
 	defer cancel()
-	if err := cluster.WaitForSourceIndexes(indexCtx); err != nil && command.Context().Err() == nil {
-		fmt.Fprintln(command.ErrOrStderr(), "Claims cannot be prepared yet:", err)
+	if err := cluster.WaitForSourceIndexes(indexCtx); err != nil && ctx.Err() == nil {
+		fmt.Fprintln(warnings, "Claims cannot be prepared yet:", err)
 	}
-	seriesCtx, cancel := context.WithTimeout(command.Context(), devSeriesTimeout)
+	seriesCtx, cancel := context.WithTimeout(ctx, devSeriesTimeout)
 	defer cancel()
 	err := cluster.WaitForSeries(seriesCtx)
 	if err == nil && len(cluster.Keepers) > 0 {
@@ -177,8 +181,8 @@ func waitForDevCluster(command *cobra.Command, cluster *devnet.Cluster) {
 			return health.GetBlockingLink() == "" || health.GetBlockingLink() == "chain"
 		})
 	}
-	if err != nil && command.Context().Err() == nil {
-		fmt.Fprintln(command.ErrOrStderr(), "Verdicts are not current yet:", err)
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintln(warnings, "Verdicts are not current yet:", err)
 	}
 }
 
