@@ -64,7 +64,7 @@ The whole book on five replicas of 8 shared virtual cores, at d7e49ac1, which pr
 | A fifth of the reads: verdict; the proposer's checks; plan and omission check; refutations | 5.9; 5.2; 4.3; 1.4 |
 | **Sum** | **55** |
 
-That is 3 times the benchmark's figure without reads, and most of the 70 µs that a replica should need for everything. Over two whole runs, the apply thread of a replica that was not restarted was busy for
+Without the reads, that is about twice the benchmark's figure. The sum is most of the 70 µs that a replica should need for everything. Over two whole runs, the apply thread of a replica that was not restarted was busy for
 12 to 27 µs a claim, and in one case 40, on hosts that withheld up to two thirds of the CPU time. On the replica whose histogram was read, one of 26,161 batches took over 0.1 s. It is no longer the stage that others wait for.
 
 ## Later changes
@@ -87,7 +87,7 @@ The first two rows are three alternating runs with 2M retained claims on the bus
 | One replica with 9M claims on 8.6M wallets, which fill the cache, under more claims and transfers than it could take | 2.1 GiB |
 | The five above, with 2M genesis balances, at the end of the book | 2.5 to 3.0 GiB |
 
-The tables have fixed limits, but Go lets the heap grow to twice its live size. The last row had a heap goal of 2.6 GiB with half of the cache, so a full one would have passed 4 GiB.
+The tables have fixed limits, but Go lets the heap grow to twice its live size. The last row had a heap goal of 2.6 GiB with half of the cache, so a full one would take it to 3.5 GiB resident, and to 4 while the cache grows.
 A replica now sets a soft limit of 3 GiB, which rises if the live heap exceeds three quarters of it: a fixed limit would make collections continuous. No run has reached that limit yet.
 
 ## Limits and wrong guesses
