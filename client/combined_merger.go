@@ -24,6 +24,9 @@ const (
 	unavailableCursor = UnconfirmedCursor + 1
 )
 
+// maxStartDuration ends the wait for a stream that answers but never confirms.
+const maxStartDuration = 5 * time.Minute
+
 var errUnconfirmed = errors.New("its stream has stopped confirming the verdicts")
 
 // chainStatus is what a verdictMerger knows about a chain's stream.
@@ -50,9 +53,10 @@ type verdictMerger struct {
 	// wallets ascends. cursors has, for each, the cursor of the combined verdict that the subscriber has.
 	wallets []string
 	cursors []uint64
-	// isOutdated marks the wallets whose parts have changed since takeChanges combined them, and hasOutdated any of them.
-	isOutdated  []bool
-	hasOutdated bool
+	// isOutdated marks the wallets whose parts have changed since takeChanges last combined them without an awaited chain.
+	isOutdated []bool
+	// hasOutdated reports a change since takeChanges last looked at them, and hasDeferred that a chain was awaited then.
+	hasOutdated, hasDeferred bool
 	// events has the unreported events of a wallet, by its index.
 	events map[int][]*bcrv1.VerdictChange
 }
@@ -75,8 +79,13 @@ func newVerdictMerger(readers []*chainReader, shard *bcrv1.StreamVerdictsRequest
 	merger := &verdictMerger{
 		wallets: shard.GetWallets(), cursors: slices.Clone(shard.GetCursors()), isOutdated: make([]bool, walletCount), events: map[int][]*bcrv1.VerdictChange{},
 	}
+	hasClean := slices.Contains(merger.cursors, cleanCursor)
 	for _, reader := range readers {
-		silenceTime := now.Add(reader.connection.client.config.RetryTimeout)
+		// A large book's streams can take long to start. Without a CLEAN to end, only the failure of a stream makes its chain silent.
+		silenceTime := now.Add(maxStartDuration)
+		if hasClean {
+			silenceTime = now.Add(reader.connection.client.config.RetryTimeout)
+		}
 		merger.chains = append(merger.chains, mergedChain{reader: reader, parts: make([]*bcrv1.VerdictChange, walletCount), silenceTime: silenceTime})
 	}
 	return merger
@@ -153,20 +162,25 @@ func (m *verdictMerger) takeChanges(now time.Time) *bcrv1.StreamVerdictsResponse
 	if isAnyAwaited {
 		response.PendingCount = uint32(len(m.wallets))
 	}
-	if !m.hasOutdated {
-		return response
+	if m.hasOutdated || m.hasDeferred && !isAnyAwaited {
+		m.hasOutdated, m.hasDeferred = false, isAnyAwaited
+		response.Changes = m.appendCombinedChanges(response.GetChanges(), isAnyAwaited)
 	}
-	m.hasOutdated = isAnyAwaited
+	return response
+}
+
+// appendCombinedChanges appends the new combined verdicts of the outdated wallets.
+func (m *verdictMerger) appendCombinedChanges(appended []*bcrv1.VerdictChange, isAnyAwaited bool) []*bcrv1.VerdictChange {
 	// Wallets with the same parts share a change.
 	changes, key := map[string]*bcrv1.VerdictChange{}, []byte(nil)
 	for index, isOutdated := range m.isOutdated {
-		if !isOutdated {
+		// A CLEAN must end at once, but any other change can wait for the awaited parts, which may supersede it.
+		if !isOutdated || isAnyAwaited && m.cursors[index] != cleanCursor {
 			continue
 		}
 		chainIndex, cursor := m.combineParts(index)
-		// A CLEAN must end at once, but any other change can wait for the awaited parts, which may supersede it.
 		isDecided := m.chains[chainIndex].status == chainSilent || m.getPart(index, chainIndex) != nil
-		if isAnyAwaited && (m.cursors[index] != cleanCursor || cursor == cleanCursor || !isDecided) {
+		if isAnyAwaited && !isDecided {
 			continue
 		}
 		if m.isOutdated[index] = isAnyAwaited; cursor == m.cursors[index] || m.mayHaveUnseenEvent(index) {
@@ -180,11 +194,11 @@ func (m *verdictMerger) takeChanges(now time.Time) *bcrv1.StreamVerdictsResponse
 			change.Wallets = append(change.Wallets, m.wallets[index])
 		} else {
 			change = m.buildChange(index, chainIndex, cursor)
-			changes[string(key)], response.Changes = change, append(response.Changes, change)
+			changes[string(key)], appended = change, append(appended, change)
 		}
 		m.cursors[index] = cursor
 	}
-	return response
+	return appended
 }
 
 func (m *verdictMerger) takeEvents(isAnyAwaited bool) (changes []*bcrv1.VerdictChange) {

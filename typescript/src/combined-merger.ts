@@ -15,6 +15,8 @@ const eventCursorBit = 1n << 62n;
 const reasonCursorBit = 1n << 60n;
 /** Four heartbeats. */
 const minLifetimeMs = 1000;
+/** Ends the wait for a stream that answers but never confirms. */
+const maxStartDurationMs = 300_000;
 const unconfirmedError = new Error("its stream has stopped confirming the verdicts");
 
 interface MergedChain {
@@ -49,6 +51,8 @@ export class VerdictMerger {
 
   constructor(chains: readonly RequiredChain[], wallets: string[], cursors: bigint[], startTimeoutMs: number) {
     this.#cursors = new Map(wallets.map((wallet, index) => [wallet, cursors[index]]));
+    // A large book's streams can take long to start. Without a CLEAN to end, only the failure of a stream makes its chain silent.
+    const startDurationMs = cursors.includes(cleanCursor) ? startTimeoutMs : maxStartDurationMs;
     this.#chains = chains.map((required) => ({
       required,
       parts: new Map(),
@@ -56,7 +60,7 @@ export class VerdictMerger {
       pendingCount: 0,
       status: "awaited",
       isConfirmed: false,
-      silenceTime: performance.now() + startTimeoutMs,
+      silenceTime: performance.now() + startDurationMs,
       hashes: new Map(),
     }));
   }

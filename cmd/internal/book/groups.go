@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -28,7 +29,7 @@ func newGroupTable(entries []Entry, column string) (*groupTable, error) {
 	table, indexesByKey, folder := &groupTable{indexes: make([]int32, len(entries))}, map[string]int32{}, cases.Fold()
 	for i, entry := range entries {
 		// Two spellings of one name must not become two groups, of which one is CLEAN.
-		words := strings.FieldsFunc(row{cells: entry.KeptCells}.getCell(0), isPadding)
+		words := strings.FieldsFunc(row{cells: entry.KeptCells}.getCell(0), func(character rune) bool { return isPadding(character) || unicode.IsControl(character) })
 		key := folder.String(norm.NFKC.String(strings.Join(words, "")))
 		if key == "" {
 			return nil, fmt.Errorf("line %d has no value in the column %s of --group-by: fill in that cell, or delete the row", entry.Line, column)
