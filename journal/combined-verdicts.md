@@ -1,0 +1,75 @@
+# One verdict for several chains
+
+A lender with borrowers on four chains needed four genesis files, books, certificates and followers, and a merge of their own. The example contract lent to a wallet
+that was liquidated on Base. Each chain keeps its own registry, so the combining is a client's job, and a replica does it for HTTP callers as one more client.
+
+## What says which chains are required
+
+| Option | Outcome |
+|---|---|
+| The chains that a replica lists | Not built: a response could remove one. |
+| The lender's copy of `chains.json` | The default. The operator replaces that file after each unfreeze, so it is not enough by itself. |
+| A second kind of file beside the policy | Not built: it would repeat every key of a policy file. |
+| A key `chains` in the policy file, with each registry id | Chosen. `Load` and `Parse` refuse such a file, so a program for one chain cannot take its verdict for that of all. |
+
+Heights belong to one chain. `--first-height 200000000`, meant for Arbitrum, would have ignored all of Ethereum's history, so several chains refuse it.
+`BCR_CHAIN` never narrows a verdict. The independent check found that it still narrowed `bcr history`, which now needs `--chain`.
+`never-liquidated@2027-01-10` did not exist on Base, whose terms last changed earlier, so `NAME@DATE` now accepts the date of any release.
+
+## The certificate
+
+It is a list of today's certificates, and nothing signs the list. A signature over all chains would need signers that read all of them, and one chain's outage would then stop
+the others' certificates. The digest already has the registry and the chain, so a part cannot stand in for another, even with shared keys. The contract deploys one verifier for each chain:
+two chains cost 104,217 gas, and one 53,006.
+
+## Failures
+
+A chain's error becomes an `UNKNOWN` part, since failing the call would hide another chain's event. A part's age runs from its arrival. From the start of its request, a `max_lag` below one
+round trip could never be met. After three rounds a part that is still too old is `UNKNOWN`.
+
+Without a circuit breaker, each of a book's 1,000 batches would wait 15 s for a silent chain. After one failure a probe runs in the background, and reads wait for it for at most 1 s.
+
+## One cursor
+
+| Option | Outcome |
+|---|---|
+| A cursor for each chain in the file | Not built. After a restart, one chain's new `CLEAN` would be combined with another's stored `CLEAN`, which may have ended meanwhile. It also needs a second file format. |
+| One cursor: a hash of the deciding part, or of each chain's latest event | Chosen. The cursor file, its crash safety and the outage rows are unchanged. Every restart reads all parts anew, and can repeat the events of a wallet that was already `EVENTS_FOUND`. |
+
+Following 2M wallets on four chains, all on 3 cores, showed two mistakes. While one stream was starting, each response of the others combined the whole shard again: 16 of the follower's 27 s
+of CPU time, and no row within 45 s. And a start that took over 15 s counted as silence, which wrote 2M `UNKNOWN` rows. With both fixed, every wallet had a row after 32 s. 220,000 stayed
+`CHAIN_UNAVAILABLE`; in a second run the cause was mostly the admission limit of a chain's only replica, so that size needs more replicas. 500,000 wallets were all `CLEAN` within 8 s, and on one chain within 4 s.
+
+## Time against the slowest chain
+
+The target is 1.2. `test/web/combined.benchmark.js` alternates both calls; the Go rows are from a throwaway program of the same shape. Each chain has one replica and a series from height 0.
+The machine was shared, with a load of 60 to 150 on 32 cores. Medians, with the range of the combined runs for books (three runs, 2M wallets).
+
+| | Two chains, a core each, and one for the lender | Four chains and the lender on 3 cores |
+|---|---|---|
+| One wallet, 20 ms away: CLI | 102 / 100 ms = 1.02 | 121 / 104 = 1.16 |
+| HTTP | 25.3 / 24.0 = 1.06 | 26.9 / 24.6 = 1.09 |
+| Go | 21.0 / 20.9 = 1.01 | 22.2 / 21.3 = 1.04 |
+| TypeScript | 28.7 / 25.4 = 1.13 | 34.3 / 26.0 = **1.32** |
+| One wallet, loopback: CLI | 53 / 51 = 1.03 | 61 / 59 = 1.04 |
+| HTTP | 3.4 / 2.2 = **1.50** | 4.5 / 2.3 = **2.00** |
+| Go | 1.6 / 0.7 = **2.21** | 1.8 / 0.8 = **2.24** |
+| TypeScript | 5.2 / 3.4 = **1.54** | 8.2 / 3.1 = **2.64** |
+| Book: CLI, CSV | 6.7 (6.6 to 6.9) / 8.6 s = 0.77 | 12.0 (11.2 to 12.2) / 7.5 = **1.60** |
+| CLI, JSON Lines | 9.0 (8.9 to 9.7) / 11.6 = 0.78 | 14.2 (13.2 to 16.5) / 9.7 = **1.47** |
+| HTTP, outlines on both sides | 9.3 (8.3 to 10.3) / 5.8 = **1.59** | 9.9 (9.7 to 10.8) / 4.1 = **2.40** |
+| Go, outlines on both sides | 3.9 (3.7 to 4.0) / 3.0 = **1.33** | 8.0 (8.0 to 8.5) / 3.2 = **2.52** |
+| Go, whole verdicts | 7.8 (7.7 to 7.9) / 5.2 = **1.51** | 15.9 (14.7 to 16.0) / 6.0 = **2.66** |
+| TypeScript, `getOutlines` against `getVerdicts` | 14.9 (14.7 to 16.4) / 28.4 = 0.52 | 23.7 (19.5 to 25.1) / 22.8 = 1.04 |
+
+The ratios below 1 are not like for like: a book of one chain has each wallet's coverage, and a combined one has outlines.
+
+The worst gap was the CLI's book: 17.5 s for four chains against 6.6 to 7.2 s. A third of the lender's CPU time decoded verdicts that differ only in their wallet. *Outlines* send each distinct
+verdict once, without wallet and coverage. By themselves they cut the lender's CPU time from 19.6 to 8.6 s, where one chain's book takes 7.7 to 9.2, and the four replicas' from 20.6 to 17.3 s.
+
+What stands in the way:
+
+- Each replica needs about 2 µs for a wallet, so chains that share saturated cores add up. 38% of that is evaluation, and 16% finds the distinct outlines by their encoding. Comparing chosen fields would be faster, but would
+  merge different verdicts once a field is added.
+- The replica that serves an HTTP call also decodes and forwards every batch, on its own chain's core.
+- One wallet costs the caller 0.3 to 1.7 ms for each further chain, on one thread in TypeScript. Sending the filter encoded and without descriptions gave 7.9 instead of 8.5 ms, and was not kept.
