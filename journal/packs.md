@@ -25,7 +25,43 @@ The first accepted seal gives the pack a number. Each replica follows that table
 The protocol's decisions are in `packcore`, which has no goroutine, clock or socket. It sees a hung disk by the age of its jobs, which ends the known issue of a membership change that waited for ever on a hung
 `bodies/`. The other known issue remains, and I believe that no protocol removes it: a copy that is damaged after it was read still counts.
 
-RESULTS
+## Results
+
+The first measurements were lost with their machine. These were taken afterwards, with the changes of [path-pacing.md](path-pacing.md).
+
+### The routes
+
+One gateway, five replicas and the archive on six cores of a busy machine, with 24,000 prebuilt claims of the standard mix at 2,000 a second: `bcr-harness run --gateways 1 --archive URL`.
+Each range is three runs. Bytes are those of system calls, for each claim, and include the start of the cluster: 17 kB read and 9 kB on disk for the replicas.
+
+| | To the replicas | To a directory | To SeaweedFS |
+|---|---|---|---|
+| Five replicas read, kB | 51 to 55 | 25 to 26 | 25 to 27 |
+| Five replicas write to disk, kB | 39 to 40 | 20 to 21 | 19 to 20 |
+| The gateway writes, kB | 22 to 24 | 7.4 to 7.8 | 7.4 to 8.0 |
+| Five replicas' CPU time, µs | 1,157 to 1,453 | 1,375 to 1,463 | 1,122 to 1,432 |
+| The gateway's cores | 0.86 to 0.88 | 0.86 to 0.90 | 0.83 to 0.88 |
+| The archive's CPU time, µs | | In the gateway's | 161 to 176, or 0.33 cores |
+| Seal p50, ms | 43 to 88 | 36 to 41 | 40 to 86 |
+| Seal p99, ms | 122 to 903 | 102 to 291 | 122 to 352 |
+
+The archive takes the packs off the replicas: each receives and stores about 4 kB less for a claim. At this rate their CPU time is that of [messages](path-pacing.md), and the other work on the machine hides the difference.
+In profiles of `full-book`, storing packs fell from 41 to 5 µs a claim, and the archive spent more than that. So the route saves the replicas' disks and links, and not processors in all.
+
+On [separate machines](whole-book-with-packs.md), in one run of each route at 14,100 and 11,900 claims a second, a replica received about 98 and 36 MB/s, and wrote 128 and 60. A gateway sent 33 and 9.
+
+### Against the release without packs
+
+32 otherwise idle cores, no gateway, three alternating runs. The later build also has state format 5 and the cheaper proofs. The first run of a05afb7 was disturbed by its host.
+
+| | a05afb7 | With packs |
+|---|---|---|
+| A lone empty claim: p50; p99, ms | 7.2, 3.3, 3.4; 33.4, 5.3, 5.2 | 3.7, 3.5, 3.2; 4.6, 4.6, 4.6 |
+| A lone claim of 1 to 20 members: p50; p99, ms | 3.9, 3.4, 3.1; 5.1, 4.8, 4.7 | 5.0, 4.4, 4.4; 6.4, 5.8, 6.3 |
+| `end-to-end` for 15 s, claims a second | 3,021, 3,257, 3,384 | 7,038, 7,502, 7,589 |
+| Its five replicas' CPU time, µs | 4,110, 4,074, 3,938 | 1,779, 1,693, 1,670 |
+
+The lone claims are 350 at 50 a second. A small body used to travel in the log, and now pays 1.1 ms for a round trip and an fsync of its own.
 
 ## The simulation
 
@@ -48,4 +84,4 @@ corrupt disks. Gateways often reach a bare majority, and pause or die before the
 - **A slow disk never finished.** A completion failed whenever a job took 10 s, and its repetition started again. The limit now doubles after each such job that ends.
 - **Planted bugs "caught" by a wrong oracle.** It first counted unsealed packs as lost, and so reported violations with and without a bug. I only trusted the table above once the clean runs passed.
 - **The first comparison measured replicas, not gateways.** On three saturated cores, claims of 140 to 260 kB waited 3 s behind small ones, and the client then bypassed the gateway for 60% of the members.
-  The runs above use a client with a longer timeout. The wait was not traced, and the old build shows the same low use of its gateway.
+  The old build did the same. [large-claim-starvation.md](large-claim-starvation.md) has the cause and the fix.
