@@ -51,6 +51,24 @@ Each by itself, with 50,000 claims and one gateway on six cores of a busy machin
 So the pacer saves 12% of the replicas' writes, and the longer interval 17% of the gateway's. The client's wait and the step from 12 ms to the latency show nothing here: saturated cores already make batches large. Both are meant for many
 generators and gateways that mostly wait, and were not measured there by themselves. Neither were the multiplexed request and the polls.
 
+### On separate machines
+
+One run of each, with other machines, borrowers and further changes in between. The profiles cover ten seconds.
+
+| | d7e49ac1 | 198de90d |
+|---|---|---|
+| Claims a second, until the first generators finished | About 16,000 | About 30,000 |
+| Mean size of a pack, kB | 50 | 172 |
+| HTTP, the scheduler, peer writes, Raft and its log, in % of the replicas' profiles | 41 | 21 |
+| Five replicas over the whole run; in the profiles, µs a claim | 950 | 820; 500 |
+| Gateways, likewise | 660 | 820; 660 |
+
+The gateways' time rose: they now relay the sweep feed (44 µs), and the unchanged signature took 97 µs, which shows slower machines. A gateway sends 20.1 kB of packs and 1.4 kB of seals for a claim.
+Its commits took 240 ms at the median, and under 82 ms for 22% of the claims. So there is a queue behind the gateways. No metric tells whether it is the leader's slack for a replica that lost 54% of its CPU time, the
+leader's backpressure or the sweep's throttle.
+
+That replica went on receiving packs, which were up to half of its CPU time, while it lagged for a minute. Leaving it out was not built: it would fetch the same bytes from its peers later, and two such backlogs refuse claims.
+
 ## The leader's pacing
 
 In `TestOnlyTheLeadersLinkLimitsTheLog`, links carry 350 MB/s, a round trip takes 2 ms, an fsync 5 ms, and a claim about 1 kB. Of 100,000 claims offered a second, five replicas commit 81,000 and seven 54,000. Both fill the leader's link.
