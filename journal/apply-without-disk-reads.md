@@ -53,19 +53,21 @@ Small batches cost more, because each commit wakes a goroutine and takes a Pebbl
 
 ### In a replica
 
-The whole book on five replicas of 8 shared virtual cores, at d7e49ac1, which precedes the changes below. These are profiles of 10 s in which about 67,000 claims were sealed, so batches were small.
+The whole book on five replicas of 8 shared virtual cores, in µs a claim on each replica. Each column is one profile of 10 s on all five. The second has the changes below and
+larger batches, and these runs cannot tell the two causes apart.
 
-| Work | µs a claim on each replica |
-|---|---|
-| Apply | 14 |
-| Pebble's flushes and compactions | 13 |
-| The commit; the append-only files, the folds and the index | 4.5; 3.9 |
-| The proven set | 3.4 |
-| A fifth of the reads: verdict; the proposer's checks; plan and omission check; refutations | 5.9; 5.2; 4.3; 1.4 |
-| **Sum** | **55** |
+| Work | d7e49ac1, about 6,700 claims a second | 198de90d, about 30,000 |
+|---|---|---|
+| Apply | 14 | **8.7** |
+| Pebble's flushes and compactions | 13 | 8.8 |
+| The commit; the append-only files, the folds and the index | 4.5; 3.9 | 2.2; 6.8 |
+| The proven set | 3.4 | 1.6 |
+| A fifth of the reads: verdict; the proposer's checks; plan and omission check; refutations | 5.9; 5.2; 4.3; 1.4 | 3.3; 2.3; 2.2; 1.2 |
+| **Sum** | **55** | **37** |
+| The whole process | 260 | 100 |
 
-Without the reads, that is about twice the benchmark's figure. The sum is most of the 70 µs that a replica should need for everything. Over two whole runs, the apply thread of a replica that was not restarted was busy for
-12 to 27 µs a claim, and in one case 40, on hosts that withheld up to two thirds of the CPU time. On the replica whose histogram was read, one of 26,161 batches took over 0.1 s. It is no longer the stage that others wait for.
+A replica should need 70 µs for everything, and the state takes half of that. Over the whole run at 198de90d, the apply thread of a replica that was not restarted was busy for 10 to 20 µs a claim,
+and for 26 on a host that withheld half of the CPU time. In the earlier run, one of a replica's 26,161 batches took over 0.1 s. Apply is no longer the stage that the others wait for.
 
 ## Later changes
 
@@ -85,7 +87,7 @@ The first two rows are three alternating runs with 2M retained claims on the bus
 |---|---|
 | The benchmark, with its generator: 8M claims, 2M addresses | 1.6 to 1.8 GiB |
 | One replica with 9M claims on 8.6M wallets, which fill the cache, under more claims and transfers than it could take | 2.1 GiB |
-| The five above, with 2M genesis balances, at the end of the book | 2.5 to 3.0 GiB |
+| The five above, with 2M genesis balances, at the end of the book | 2.4 to 3.0 GiB, at that moment |
 
 The tables have fixed limits, but Go lets the heap grow to twice its live size. The last row had a heap goal of 2.6 GiB with half of the cache, so a full one would take it to 3.5 GiB resident, and to 4 while the cache grows.
 A replica now sets a soft limit of 3 GiB, which rises if the live heap exceeds three quarters of it: a fixed limit would make collections continuous. No run has reached that limit yet.
@@ -95,5 +97,6 @@ A replica now sets a soft limit of 3 GiB, which rises if the live heap exceeds t
 - **Beyond 8M addresses, apply reads Pebble again.** After a restart with more rows than slots, the cache cannot rule out any address. The replica with 8.6M wallets took **66 µs** a claim
   at 2,500 a second, in very small batches on shared cores. I expected the Bloom filters to fix that, and they did not: 60% of such a read is the search of the memtable's skip list, with cold caches.
   A filter of all addresses would need a scan at each start, or a stored form. A third party needs 8M bonded claims or transfers to get there.
+- 100,000 verdicts a second beside claims were not measured. One replica that shared three cores with its client answered 52,800 single verdicts a second without claims, in one run.
 - A third of the time of a verdict on a wallet with one claim is two `pread` calls for its node. Mapping the files would turn a read error into a signal.
 - Overlapping claims whose packs are only in the archive stay pending in the proven set, so a query reads the positions of each.
