@@ -16,7 +16,7 @@ With 60% false claims, 300 watchers refuted 700 to 880 a second, against a targe
 | Concurrent refutations share `Multiplex` and `BatchProveEvents`; `GetClaim` can omit the filter; a backup that loses pauses for up to 600 ms | With one replica on five busy cores, 9,201 refutations in place of 4,535, and a clock at 100% in place of 82% (one run each) |
 | A backup holds the false claims of 32 sequences as one task, and keeps refutations in a bitmap | The coordinator fell from 40% to 11% of a watcher process |
 | Together | The second row below |
-| A verifier repeats the throttle's refusal for its retry time; from 1,500 refutations a second one replica assigns each claim, not two | Only together: see below |
+| A verifier repeats the throttle's refusal for its retry time; from 1,500 refutations a second one replica assigns each claim, not two | Only together, in the last row below: the gateways' CPU time fell from 88 to 60 s. The second part changed no count with a relay, and was not measured without one. |
 
 `Multiplex` has its own memory budget, which claims can fill while the challenge clock runs. So a batch that is refused as overloaded is resent as single refutations, and P2 is unchanged.
 A dedicated batch method in the refutations' class would avoid that rule, but would repeat the client's timeouts and failover for each element. It was not built.
@@ -30,8 +30,10 @@ Everything on one quiet machine of 32 cores: five replicas, the `medium` chain, 
 | 6e8bc47b | 1,360, 1,730, 1,960 | 2,274, 2,878, 3,260 | | 0.5 to 0.7; 2.9, 2.2, 2.5 | 60, 78, 79 |
 | 8b529047 | 3,400, 3,330, 3,420 | 5,632, 5,524, 5,681 | 2.1, 2.2, 1.9 | 0.7 to 0.9; 2.7, 2.7, 3.9 | 75, 95, 89 |
 | The same with two gateways that relay the feed | 4,170, 4,260, 3,820 | 6,954, 7,076, 6,369 | 1.5, 1.5, 1.5 | 0.7 to 0.8; 2.7, 2.9, 2.5 | 98, 99, 100 |
+| 198de90d, with those gateways, on another such machine | 3,820, 4,450, 4,370 | 6,388, 7,424, 7,289 | 1.5, 1.5, 1.4 | 0.5 to 0.8; 1.6, 2.1, 2.1 | 100, 99, 100 |
 
-The machine was saturated in every run. In the second row the replicas took 55% of its time, the watchers 28% and the source 9%. Replicas refused 1.8 attempts for each seal, after verifying them.
+**10,000 a second is missed, and so is 2 s in two runs of three.** The machine was saturated in every run. In the second row the replicas took 55% of its time, the watchers 28% and the source 9%. Replicas refused 1.8 attempts for each seal, after verifying them.
+In the last row a claim cost 3.7 ms in all: 1.3 in the replicas, 1.2 in the watchers, 0.6 in the gateways, 0.4 in the generator and 0.3 in the source. At that cost the target needs 60 cores. It has not run on separate machines.
 
 ## A claim with several omissions
 
