@@ -64,8 +64,8 @@ One run of each, with other machines, borrowers and further changes in between. 
 | Gateways, likewise | 660 | 820; 660 |
 
 The gateways' time rose: they now relay the sweep feed (44 µs), and the unchanged signature took 97 µs, which shows slower machines. A gateway sends 20.1 kB of packs and 1.4 kB of seals for a claim.
-Its commits took 240 ms at the median, and under 82 ms for 22% of the claims. So there is a queue behind the gateways. No metric tells whether it is the leader's slack for a replica that lost 54% of its CPU time, the
-leader's backpressure or the sweep's throttle.
+Its commits took 240 ms at the median, and under 82 ms for 22% of the claims. So there is a queue behind the gateways. That run had no metric to tell whether it is the leader's slack for a replica that lost 54% of its CPU time, the
+leader's window or the sweep's throttle. `bcr_raft_throttled_seconds_total` now counts the first two.
 
 That replica went on receiving packs, which were up to half of its CPU time, while it lagged for a minute. Leaving it out was not built: it would fetch the same bytes from its peers later, and two such backlogs refuse claims.
 

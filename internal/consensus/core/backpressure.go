@@ -89,6 +89,21 @@ func (l *leadership) recordAppend(batchBytes uint64) {
 	l.pacedUntil = startAt + time.Duration(float64(l.getWindowDuration())*windowShare/gain)
 }
 
+// Throttled is the time during which commands have waited in this replica's queue as the leader, by cause.
+type Throttled struct {
+	// BySlack is for a replica that catches up, and ByWindow for a majority that commits or applies no faster.
+	BySlack, ByWindow time.Duration
+}
+
+// sampleThrottling attributes elapsed, the time since the last timer event, to the present state of the queue.
+func (l *leadership) sampleThrottling(now, elapsed time.Duration) {
+	if queuedBytes := l.queues[pb.Queue_QUEUE_NORMAL].bytes; queuedBytes > 0 && now < l.slack.throttledUntil {
+		l.core.pacer.throttled.BySlack += elapsed
+	} else if queuedBytes > l.getMaxAppendBytes() {
+		l.core.pacer.throttled.ByWindow += elapsed
+	}
+}
+
 // getMaxBacklogBytes allows for one batch in Apply and for another that waits, so that Apply does not idle.
 func (l *leadership) getMaxBacklogBytes() uint64 {
 	return max(2*l.core.config.Limits.ApplyBacklogBytes, min(uint64(l.appliedBytes.getSum(l.core.environment.Now())), l.core.config.Limits.UnappliedBytes)/2)

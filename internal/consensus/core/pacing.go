@@ -30,6 +30,7 @@ type pacer struct {
 	// appliedBytes is the log of the last applyRatePeriod. An entry can hold one claim or a thousand.
 	appliedBytes decayingSum
 	flushDelay   time.Duration // the result of the current Flush
+	throttled    Throttled
 	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
 	lastAcknowledgement acknowledgement
 }

@@ -34,7 +34,8 @@ type Status struct {
 	// restarts afterwards fences with a higher one.
 	AppliedTerm uint64
 	// LogBytes is the size of the retained log.
-	LogBytes uint64
+	LogBytes  uint64
+	Throttled Throttled
 	// Recovered reports that recovery, a first linearizable read and the repair of bodies are done. Before that the
 	// state may be arbitrarily old, and no client may read it.
 	Recovered bool
@@ -66,6 +67,7 @@ func (c *Core) GetStatus() Status {
 		Role:         c.getRole(),
 		Membership:   c.state.membership,
 		LogBytes:     c.log.GetSizeAfter(0),
+		Throttled:    c.pacer.throttled,
 		Recovered:    c.startup.isRecovered,
 		CopyingLog:   c.node == nil || c.election.isBehindLeader || c.state.getApplyBacklogBytes() > c.getMaxLagBytes()/2,
 		Refusal:      c.getRefusal(),

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -29,6 +31,13 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status, getSt
 	addGauge("bcr_raft_log_bytes", "Memory occupied by the retained log.", func(status Status) uint64 { return status.LogBytes })
 	addGauge("bcr_snapshot_required_bytes", "Free disk space that a snapshot of the present state would need.",
 		func(Status) uint64 { return snapshot.GetRequiredBytes(getStateBytes()) })
+	addThrottled := func(cause string, getDuration func(core.Throttled) time.Duration) {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "bcr_raft_throttled_seconds_total", Help: "Time during which commands waited in the leader's queue.", ConstLabels: prometheus.Labels{"cause": cause},
+		}, func() float64 { return getDuration(getStatus().Throttled).Seconds() })
+	}
+	addThrottled("slack", func(throttled core.Throttled) time.Duration { return throttled.BySlack })
+	addThrottled("window", func(throttled core.Throttled) time.Duration { return throttled.ByWindow })
 	return &metrics{
 		jobDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "bcr_raft_job_duration_seconds",

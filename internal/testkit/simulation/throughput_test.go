@@ -150,6 +150,9 @@ func TestOnlyASlightlySlowerFollowerLimitsTheRate(t *testing.T) {
 				expected.p99Latency = 100 * time.Millisecond
 			}
 			meter.requireLoad(5*time.Second, expected, readyHosts)
+			if scenario.staysReady {
+				require.Positive(t, c.findLeader().getStatus().Throttled.BySlack)
+			}
 		})
 	}
 }
@@ -174,6 +177,7 @@ func TestOnlyTheLeadersLinkLimitsTheLog(t *testing.T) {
 			meter := c.startLoadMeter(100_000)
 			c.runFor(1500 * time.Millisecond)
 			meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: expectedRate, p99Latency: 3 * time.Second}, c.hosts)
+			require.Greater(t, c.findLeader().getStatus().Throttled.ByWindow, 2*time.Second)
 		})
 	}
 }
