@@ -49,6 +49,7 @@ The archive takes the packs off the replicas: each receives and stores about 4 k
 In profiles of `full-book`, storing packs fell from 41 to 5 µs a claim, and the archive spent more than that. So the route saves the replicas' disks and links, and not processors in all.
 
 On [separate machines](whole-book-with-packs.md), in one run of each route at 14,100 and 11,900 claims a second, a replica received about 98 and 36 MB/s, and wrote 128 and 60. A gateway sent 33 and 9.
+At 198de90d, profiles of ten seconds gave the five replicas 500 µs a claim at 30,000 a second with every pack, and about 410 at 40,000 to 45,000 through the archive, which took 93% of the bytes of four sampled gateways.
 
 ### Against the release without packs
 
