@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"net"
+	"net/http"
 	"os"
 	"runtime/pprof"
 	"time"
@@ -190,17 +192,28 @@ func newBookFundCommand() *cobra.Command {
 func newBookGenerateCommand() *cobra.Command {
 	var flags bookFlags
 	var options fullbook.Options
-	var partText, resultPath, profilePath string
+	var dispatcherURL, listenAddress, resultPath, profilePath string
 	command := &cobra.Command{
 		Use:   "generate WORKLOAD.json --book FILE --genesis FILE --source URLS --result FILE",
-		Short: "Send one part of a book to a running cluster, and read its verdicts",
+		Short: "Send a book to a running cluster, alone or with other generators, and read its verdicts",
 		Long:  "Generate writes its result also after an interrupt or the workload's duration. Only `book report` checks it.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			options.Logger = newLogger(command)
-			options.Part, err = fullbook.ParsePart(partText)
-			if err = errors.Join(err, cliflag.CheckOutputPath(command, resultPath), cliflag.CheckOutputPath(command, profilePath)); err != nil {
+			if err = errors.Join(cliflag.CheckOutputPath(command, resultPath), cliflag.CheckOutputPath(command, profilePath)); err != nil {
 				return err
+			}
+			dispatcher := new(fullbook.Dispatcher)
+			if options.Chunks = dispatcher; dispatcherURL != "" {
+				options.Chunks = fullbook.RemoteDispatcher(dispatcherURL)
+			} else if listenAddress != "" {
+				listener, err := new(net.ListenConfig).Listen(command.Context(), "tcp", listenAddress)
+				if err != nil {
+					return err
+				}
+				server := &http.Server{Handler: dispatcher, ReadHeaderTimeout: time.Minute}
+				defer server.Close()
+				go func() { _ = server.Serve(listener) }() // It ends with Close.
 			}
 			config, book, err := flags.loadInputs(command, args[0])
 			if err != nil {
@@ -223,7 +236,9 @@ func newBookGenerateCommand() *cobra.Command {
 	flags.bindPace(command)
 	cliflag.BindForce(command)
 	bindStartTime(command, &options.StartTime)
-	command.Flags().StringVar(&partText, "part", "0/1", "this generator's part of the book, as `INDEX/COUNT` with INDEX from 0")
+	command.Flags().StringVar(&listenAddress, "listen", "", "`address` at which other generators take chunks of the book from this one")
+	command.Flags().StringVar(&dispatcherURL, "dispatcher", "", "`URL` of the generator that has --listen")
+	command.MarkFlagsMutuallyExclusive("listen", "dispatcher")
 	command.Flags().StringSliceVar(&flags.target.SourceURLs, "source", nil, "`URLs` of the sources, which share the load")
 	command.Flags().StringSliceVar(&flags.target.GatewayURLs, "gateway", nil, "`URLs` of the gateways")
 	command.Flags().StringSliceVar(&flags.target.WatcherURLs, "watcher", nil, "`URLs` at which the watcher processes listen")
@@ -253,7 +268,7 @@ func newBookReportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "report WORKLOAD.json RESULT... --book FILE --genesis FILE",
 		Short: "Merge the generators' results, and check every claim against the running cluster",
-		Long:  "Report needs the result of every part. It exits with status 1 on a violation.",
+		Long:  "Report needs the result of every generator. It exits with status 1 on a violation.",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
 			config, book, err := flags.loadInputs(command, args[0])

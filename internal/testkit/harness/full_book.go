@@ -61,7 +61,7 @@ func (h *Harness) RunBook(ctx context.Context, config *workload.Workload, book *
 			}
 		})
 	}
-	result, err := fullbook.Generate(ctx, book, config, target, fullbook.Options{Part: fullbook.Part{Count: 1}, ObserveLoad: observeLoad, Logger: h.options.Logger})
+	result, err := fullbook.Generate(ctx, book, config, target, fullbook.Options{Chunks: new(fullbook.Dispatcher), ObserveLoad: observeLoad, Logger: h.options.Logger})
 	if err = errors.Join(err, restoreAffinity()); err != nil {
 		return nil, err
 	}

@@ -30,10 +30,10 @@ type accountKey struct {
 }
 
 // deriveKeys returns the keys of count claims. Anyone who knows seed can derive them, so fund them only in a test registry.
-func deriveKeys(ctx context.Context, seed uint64, count int, getClaimIndex func(int) int) ([]accountKey, error) {
+func deriveKeys(ctx context.Context, seed uint64, count int) ([]accountKey, error) {
 	keys := make([]accountKey, count)
 	return keys, parallel.ForEach(ctx, count, func(i int) error {
-		keys[i].private = sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), uint64(getClaimIndex(i))))
+		keys[i].private = sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, seed), uint64(i)))
 		keys[i].public = [64]byte(secp256k1.PrivKeyFromBytes(keys[i].private[:]).PubKey().SerializeUncompressed()[1:])
 		return nil
 	})

@@ -21,10 +21,10 @@ type Backlog struct {
 // measureClaimBacklog counts the claims that reach getEnd after lastSeal, or never.
 func measureClaimBacklog(name string, courses [][]course, offsets []time.Duration, lastSeal time.Duration, getEnd func(*course) time.Duration) Backlog {
 	backlog := Backlog{Name: name, HasDrained: true}
-	for partIndex, part := range courses {
+	for generatorIndex, part := range courses {
 		for i := range part {
 			end := getEnd(&part[i])
-			if delay := offsets[partIndex] + end - lastSeal; end == 0 || delay > 0 {
+			if delay := offsets[generatorIndex] + end - lastSeal; end == 0 || delay > 0 {
 				backlog.Count++
 				backlog.DrainMs, backlog.HasDrained = max(backlog.DrainMs, latency.ToMilliseconds(delay)), backlog.HasDrained && end > 0
 			}

@@ -1,6 +1,6 @@
 // Package fullbook runs the main job for a whole book of borrowers, from any number of machines.
 //
-// PlanBook scans the chain and draws the claims. Each generator sends one part of them with Generate, and reads their
+// PlanBook scans the chain and draws the claims. Each generator sends some of them with Generate, and reads their
 // verdicts. BuildReport merges the generators' results, and checks every claim against the plan and the registry.
 package fullbook
 

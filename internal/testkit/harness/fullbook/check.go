@@ -20,37 +20,42 @@ const (
 	readersPerReplica = 4
 )
 
-// run is a book with the results of all of its parts.
+// run is a book with the results of all of its generators.
 type run struct {
 	book     *Book
 	workload *workload.Workload
 	truth    *groundTruth
-	// results is in the order of the parts.
-	results []*Result
+	results  []*Result
+	// records has the record of each claim, or nil if no generator started it.
+	records []*ClaimRecord
 	// settlementIndexes holds the commit index at which each claim settled, or 0. checkFeed sets it.
 	settlementIndexes []uint64
 }
 
-// newRun returns an error unless results has each part of book once.
+// newRun returns an error if a result is not of book and registryID, or if two have the same claim.
 func newRun(book *Book, config *workload.Workload, registryID common.Hash, results []*Result) (*run, error) {
-	ordered, digest := make([]*Result, len(results)), book.computeDigest()
-	for _, result := range results {
-		switch part := result.Part; {
-		case result.BookDigest != digest || result.RegistryID != registryID:
-			return nil, fmt.Errorf("the result of part %v belongs to another book or registry", part)
-		case part.Count != len(results):
-			return nil, fmt.Errorf("there are %d results, but part %v needs %d", len(results), part, part.Count)
-		case ordered[part.Index] != nil:
-			return nil, fmt.Errorf("part %v has two results", part)
+	records, digest := make([]*ClaimRecord, len(book.Claims)), book.computeDigest()
+	for resultIndex, result := range results {
+		if result.BookDigest != digest || result.RegistryID != registryID {
+			return nil, fmt.Errorf("result %d of %d belongs to another book or registry", resultIndex+1, len(results))
 		}
-		ordered[result.Part.Index] = result
+		for i := range result.Records {
+			record := &result.Records[i]
+			if records[record.ClaimIndex] != nil {
+				return nil, fmt.Errorf("claim %d has two results", record.ClaimIndex)
+			}
+			records[record.ClaimIndex] = record
+		}
 	}
 	truth, err := newGroundTruth(book.Chain)
-	return &run{book: book, workload: config, truth: truth, results: ordered, settlementIndexes: make([]uint64, len(book.Claims))}, err
+	return &run{book: book, workload: config, truth: truth, results: results, records: records, settlementIndexes: make([]uint64, len(book.Claims))}, err
 }
 
 func (r *run) getRecord(claimIndex int) *ClaimRecord {
-	return &r.results[claimIndex%len(r.results)].Records[claimIndex/len(r.results)]
+	if record := r.records[claimIndex]; record != nil {
+		return record
+	}
+	return &ClaimRecord{ClaimIndex: claimIndex}
 }
 
 // checkCalls requires a seal and a verdict for every claim of the book.

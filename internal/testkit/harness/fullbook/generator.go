@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -43,7 +44,8 @@ type Target struct {
 
 // Options configures one generator.
 type Options struct {
-	Part Part
+	// Chunks is shared by all generators of the run.
+	Chunks ChunkSource
 	// StartTime, unless it is zero, is when the load starts.
 	StartTime time.Time
 	// ObserveLoad, unless it is nil, must call sendLoad once, which is the timed part.
@@ -51,25 +53,27 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-// generator sends one part of a book. A record belongs to the borrower that has taken it, and then to one lender.
+// generator sends the chunks of a book that it takes. A record belongs to the borrower that has taken it, and then to one lender.
 type generator struct {
 	Options
 	book     *Book
 	workload *workload.Workload
 	truth    *groundTruth
-	keys     []accountKey
+	// keys and records have one element for each claim of the book.
+	keys    []accountKey
+	records []ClaimRecord
 	// client is shared by all borrowers and lenders, so their concurrent calls share HTTP requests.
 	client  *client.Client
 	sources *sourcePool
 	monitor *monitor
 
-	startedCount, sealedCount, verdictCount atomic.Int64
+	sealedCount, verdictCount atomic.Int64
 	// mutex guards Calls and RetryCounts of result.
 	mutex  sync.Mutex
 	result *Result
 }
 
-// Generate seals the claims of one part of book, and reads their verdicts. It checks nothing. An error means that the load could
+// Generate seals the claims that it takes from options.Chunks, and reads their verdicts. It checks nothing. An error means that the load could
 // not start: if ctx ends later, or the workload's duration passes, the result shows what is missing.
 func Generate(ctx context.Context, book *Book, config *workload.Workload, target Target, options Options) (*Result, error) {
 	cluster, err := load.Connect(target.ReplicaURLs, "", target.Genesis)
@@ -100,6 +104,7 @@ func Generate(ctx context.Context, book *Book, config *workload.Workload, target
 	} else {
 		sendLoad()
 	}
+	g.result.Records = slices.DeleteFunc(g.records, func(record ClaimRecord) bool { return record.Start == 0 })
 	last, deadline := g.monitor.getLatestSample(), time.Now().Add(drainTimeout)
 	for ctx.Err() == nil && !g.monitor.hasDrained(last) && time.Now().Before(deadline) {
 		_ = wait.Sleep(ctx, replicaInterval) // The loop ends with ctx.
@@ -111,18 +116,14 @@ func newGenerator(ctx context.Context, book *Book, config *workload.Workload, ta
 	if len(target.SourceURLs) == 0 {
 		return nil, errors.New("a generator needs the URL of a source")
 	}
-	claimCount := options.Part.countClaims(book)
-	if claimCount == 0 {
-		return nil, fmt.Errorf("part %v of a book of %d claims is empty", options.Part, len(book.Claims))
-	}
-	g = &generator{Options: options, book: book, workload: config, result: &Result{
-		BookDigest: book.computeDigest(), RegistryID: target.Genesis.RegistryID, Part: options.Part, GatewayURLs: target.GatewayURLs,
-		Records: make([]ClaimRecord, claimCount), RetryCounts: map[string]int{}, ReplicaSamples: map[string][]ReplicaSample{}, WatcherSamples: map[string][]WatcherSample{},
+	g = &generator{Options: options, book: book, workload: config, records: make([]ClaimRecord, len(book.Claims)), result: &Result{
+		BookDigest: book.computeDigest(), RegistryID: target.Genesis.RegistryID, GatewayURLs: target.GatewayURLs,
+		RetryCounts: map[string]int{}, ReplicaSamples: map[string][]ReplicaSample{}, WatcherSamples: map[string][]WatcherSample{},
 	}}
 	if g.truth, err = newGroundTruth(book.Chain); err != nil {
 		return nil, err
 	}
-	if g.keys, err = deriveKeys(ctx, book.Seed, claimCount, options.Part.getClaimIndex); err != nil {
+	if g.keys, err = deriveKeys(ctx, book.Seed, len(book.Claims)); err != nil {
 		return nil, err
 	}
 	if g.sources, err = newSourcePool(target.SourceURLs, target.Genesis.CACertificate); err != nil {
@@ -135,7 +136,7 @@ func newGenerator(ctx context.Context, book *Book, config *workload.Workload, ta
 	return g, err
 }
 
-// checkRegistry returns an error if the first claim of the part could not seal.
+// checkRegistry returns an error if the registry lacks blocks of the book, or a false claim of it has lost its bond there.
 func (g *generator) checkRegistry(ctx context.Context, registry *client.Client) error {
 	state, err := registry.GetRegistry(ctx, &bcrv1.GetRegistryRequest{})
 	if err != nil {
@@ -147,7 +148,8 @@ func (g *generator) checkRegistry(ctx context.Context, registry *client.Client) 
 	if err := load.CheckWindow(g.workload, state.GetLimits()); err != nil {
 		return err
 	}
-	account := hexfield.FormatAddress(g.book.Accounts[g.Part.Index])
+	falseIndex := slices.IndexFunc(g.book.Claims, func(planned Claim) bool { return planned.IsFalse })
+	account := hexfield.FormatAddress(g.book.Accounts[max(falseIndex, 0)])
 	balance, err := registry.GetBalance(ctx, &bcrv1.GetBalanceRequest{Account: account})
 	if err == nil && balance.GetAvailable() != accountBalance {
 		return fmt.Errorf("account %s has %d, expected %d: start a new registry from a genesis that funds the book", account, balance.GetAvailable(), accountBalance)
@@ -159,7 +161,7 @@ func (g *generator) getElapsed() time.Duration { return time.Since(g.result.Star
 
 func (g *generator) logProgress(ctx context.Context) {
 	for wait.Sleep(ctx, progressInterval) == nil {
-		g.Logger.Info("progress", "sealed", g.sealedCount.Load(), "verdicts", g.verdictCount.Load(), "claims", len(g.result.Records))
+		g.Logger.Info("progress", "sealed", g.sealedCount.Load(), "verdicts", g.verdictCount.Load(), "claims", len(g.book.Claims))
 	}
 }
 
@@ -170,12 +172,19 @@ func (g *generator) sendLoad(ctx context.Context, registry *client.Client) {
 	startCPUTime := readCPUTime()
 	settlements := newSettlementTracker()
 	defer load.StartTask(ctx, func(ctx context.Context) { settlements.followRegistry(ctx, registry) })()
-	sealedIndexes := make(chan int, len(g.result.Records))
+	sealedIndexes := make(chan int, len(g.records))
 	var lenders sync.WaitGroup
 	lenders.Go(func() {
 		load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runLender(ctx, sealedIndexes, settlements) })
 	})
-	load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runBorrower(ctx, sealedIndexes) })
+	claimIndexes := make(chan int, getChunkSize(len(g.records))) // The buffer lasts while the next chunk is taken.
+	defer load.StartTask(ctx, func(ctx context.Context) {
+		defer close(claimIndexes)
+		if err := dispatchClaims(ctx, g.Chunks, len(g.records), claimIndexes); err != nil {
+			g.Logger.Warn("took no further chunk", "error", err)
+		}
+	})()
+	load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runBorrower(ctx, claimIndexes, sealedIndexes) })
 	close(sealedIndexes)
 	lenders.Wait()
 	g.result.CPUTime = readCPUTime() - startCPUTime
@@ -187,25 +196,24 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// runBorrower seals one claim after another, at most at the part's share of the workload's rate.
-func (g *generator) runBorrower(ctx context.Context, sealedIndexes chan<- int) {
+// runBorrower seals one claim after another, none before its time at the workload's rate.
+func (g *generator) runBorrower(ctx context.Context, claimIndexes <-chan int, sealedIndexes chan<- int) {
 	ctx, cancel := context.WithCancel(ctx) // The calls of different borrowers then share no lock.
 	defer cancel()
-	for {
-		recordIndex := int(g.startedCount.Add(1)) - 1
-		scheduled := time.Duration(float64(g.Part.getClaimIndex(recordIndex)) / g.workload.Rate * float64(time.Second))
-		if recordIndex >= len(g.result.Records) || wait.Sleep(ctx, scheduled-g.getElapsed()) != nil {
+	for claimIndex := range claimIndexes {
+		scheduled := time.Duration(float64(claimIndex) / g.workload.Rate * float64(time.Second))
+		if wait.Sleep(ctx, scheduled-g.getElapsed()) != nil {
 			return
 		}
-		if g.repeatCall(ctx, "claim", recordIndex, func() error { return g.sealClaim(ctx, recordIndex) }) {
+		if g.repeatCall(ctx, "claim", claimIndex, func() error { return g.sealClaim(ctx, claimIndex) }) {
 			g.sealedCount.Add(1)
-			sealedIndexes <- recordIndex
+			sealedIndexes <- claimIndex
 		}
 	}
 }
 
 // repeatCall calls again after a transient failure, as a user repeats a command, and reports whether call has succeeded.
-func (g *generator) repeatCall(ctx context.Context, step string, recordIndex int, call func() error) bool {
+func (g *generator) repeatCall(ctx context.Context, step string, claimIndex int, call func() error) bool {
 	for backoff := (wait.Backoff{Min: minBackoff, Max: maxBackoff}); ; {
 		err := call()
 		if err == nil {
@@ -216,7 +224,7 @@ func (g *generator) repeatCall(ctx context.Context, step string, recordIndex int
 		if isRetried {
 			g.result.RetryCounts[reason]++
 		} else {
-			g.result.Calls.CheckCondition(false, "%s %d failed: %v", step, g.Part.getClaimIndex(recordIndex), err)
+			g.result.Calls.CheckCondition(false, "%s %d failed: %v", step, claimIndex, err)
 		}
 		isFirst := isRetried && g.result.RetryCounts[reason] == 1 || !isRetried && g.result.Calls.ViolationCount == 1
 		g.mutex.Unlock()
@@ -232,12 +240,11 @@ func (g *generator) repeatCall(ctx context.Context, step string, recordIndex int
 type recordKey struct{}
 
 // sealClaim makes the call of `bcr claim submit`, with an account that has no cached state.
-func (g *generator) sealClaim(ctx context.Context, recordIndex int) error {
-	claimIndex, record := g.Part.getClaimIndex(recordIndex), &g.result.Records[recordIndex]
-	planned := &g.book.Claims[claimIndex]
+func (g *generator) sealClaim(ctx context.Context, claimIndex int) error {
+	planned, record := &g.book.Claims[claimIndex], &g.records[claimIndex]
 	now := g.getElapsed()
-	*record = ClaimRecord{Start: cmp.Or(record.Start, now), CallStart: now}
-	account, source := client.NewAccount(g.client, g.keys[recordIndex].toECDSA()), &claimSource{generator: g, planned: planned, record: record}
+	*record = ClaimRecord{ClaimIndex: claimIndex, Start: cmp.Or(record.Start, now), CallStart: now}
+	account, source := client.NewAccount(g.client, g.keys[claimIndex].toECDSA()), &claimSource{generator: g, planned: planned, record: record}
 	seals, err := account.ClaimHistory(context.WithValue(ctx, recordKey{}, record), source, client.History{
 		Wallet: g.truth.getWallet(planned), Filter: g.truth.filters[planned.FilterIndex], IgnoresSeries: true,
 		FirstHeight: uint64(planned.FromHeight), ThroughHeight: new(uint64(planned.ThroughHeight)),

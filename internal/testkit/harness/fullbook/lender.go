@@ -69,13 +69,13 @@ func (t *settlementTracker) waitForSettlement(ctx context.Context, record *Claim
 func (g *generator) runLender(ctx context.Context, sealedIndexes <-chan int, settlements *settlementTracker) {
 	ctx, cancel := context.WithCancel(ctx) // The calls of different lenders then share no lock.
 	defer cancel()
-	for recordIndex := range sealedIndexes {
-		record := &g.result.Records[recordIndex]
+	for claimIndex := range sealedIndexes {
+		record := &g.records[claimIndex]
 		if !settlements.waitForSettlement(ctx, record) {
 			return
 		}
 		record.VerdictStart = g.getElapsed()
-		if g.repeatCall(ctx, "verdict", recordIndex, func() error { return g.readVerdict(ctx, g.Part.getClaimIndex(recordIndex), record) }) {
+		if g.repeatCall(ctx, "verdict", claimIndex, func() error { return g.readVerdict(ctx, claimIndex, record) }) {
 			g.verdictCount.Add(1)
 		}
 	}

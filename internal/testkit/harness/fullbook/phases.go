@@ -41,19 +41,19 @@ type course struct {
 	committed, swept, settled time.Duration
 }
 
-// traceCourses returns the course of each claim, by part.
+// traceCourses returns the course of each claim, by generator.
 func (r *run) traceCourses() [][]course {
 	courses := make([][]course, len(r.results))
-	load.RunConcurrently(len(r.results), func(partIndex int) {
-		result := r.results[partIndex]
+	load.RunConcurrently(len(r.results), func(generatorIndex int) {
+		result := r.results[generatorIndex]
 		commits, sweeps := trackRegistry(result.RegistrySamples, getCommitIndex), trackRegistry(result.RegistrySamples, getSweptIndex)
 		for i := range result.Records {
 			commits = append(commits, progressPoint{result.Records[i].SubmitEnd, result.Records[i].SealIndex})
 		}
 		commits = commits.sortPoints()
-		courses[partIndex] = make([]course, len(result.Records))
+		courses[generatorIndex] = make([]course, len(result.Records))
 		for i := range result.Records {
-			claimIndex := result.Part.getClaimIndex(i)
+			claimIndex := result.Records[i].ClaimIndex
 			traced := course{ClaimRecord: &result.Records[i], planned: &r.book.Claims[claimIndex]}
 			if traced.SealIndex > 0 {
 				traced.committed, _ = commits.findTime(traced.SealIndex)
@@ -62,7 +62,7 @@ func (r *run) traceCourses() [][]course {
 			if settlementIndex := r.settlementIndexes[claimIndex]; settlementIndex > 0 {
 				traced.settled, _ = commits.findTime(settlementIndex)
 			}
-			courses[partIndex][i] = traced
+			courses[generatorIndex][i] = traced
 		}
 	})
 	return courses
@@ -107,18 +107,18 @@ func listPhases(window time.Duration) []phaseDefinition {
 	}
 }
 
-// summarizePhase needs offsets, the start of each part relative to that of the run.
+// summarizePhase needs offsets, the start of each generator relative to that of the run.
 func summarizePhase(definition phaseDefinition, courses [][]course, offsets []time.Duration) Phase {
 	var all, empty, large []time.Duration
 	finishTimes := make([]time.Duration, len(courses))
-	for partIndex, part := range courses {
+	for generatorIndex, part := range courses {
 		for i := range part {
 			start, end := definition.getInterval(&part[i])
 			if end == 0 {
 				continue
 			}
 			duration := max(end-start, 0)
-			all, finishTimes[partIndex] = append(all, duration), max(finishTimes[partIndex], offsets[partIndex]+end)
+			all, finishTimes[generatorIndex] = append(all, duration), max(finishTimes[generatorIndex], offsets[generatorIndex]+end)
 			if memberCount := part[i].planned.CountMembers(); memberCount == 0 {
 				empty = append(empty, duration)
 			} else if memberCount > largeMemberCount {

@@ -82,7 +82,7 @@ func PlanBook(ctx context.Context, config *workload.Workload, seed uint64) (*Boo
 	drawEmptyScopes(book.Claims, lastHeight, random, func(rank int) bool {
 		return rank >= len(wallets) || !isTaken[rank] && lists[liquidationFilter][rank].BlockCount == 0
 	})
-	keys, err := deriveKeys(ctx, seed, len(book.Claims), func(index int) int { return index })
+	keys, err := deriveKeys(ctx, seed, len(book.Claims))
 	if err != nil {
 		return nil, err
 	}

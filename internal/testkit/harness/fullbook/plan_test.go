@@ -94,20 +94,3 @@ func TestChainWithTooFewEventsIsRefused(t *testing.T) {
 	_, err := PlanBook(t.Context(), config, 1)
 	require.ErrorContains(t, err, "use more blocks or fewer claims")
 }
-
-func TestPartsDivideABookWithoutOverlap(t *testing.T) {
-	book := &Book{Claims: make([]Claim, 10)}
-	var indexes []int
-	for _, text := range []string{"0/3", "1/3", "2/3"} {
-		part, err := ParsePart(text)
-		require.NoError(t, err)
-		for recordIndex := range part.countClaims(book) {
-			indexes = append(indexes, part.getClaimIndex(recordIndex))
-		}
-	}
-	require.ElementsMatch(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, indexes)
-	for _, text := range []string{"", "3/3", "-1/3", "0/0", "1/3x", "1"} {
-		_, err := ParsePart(text)
-		require.ErrorContains(t, err, "expected INDEX/COUNT", text)
-	}
-}

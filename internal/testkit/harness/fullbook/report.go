@@ -52,7 +52,7 @@ type Report struct {
 // CountViolations returns ViolationCount.
 func (r *Report) CountViolations() int { return r.ViolationCount }
 
-// GeneratorReport describes one part.
+// GeneratorReport describes one generator.
 type GeneratorReport struct {
 	StartMs       float64        `json:"start_ms"`
 	LastSealMs    float64        `json:"last_seal_ms"`
@@ -76,7 +76,7 @@ type Second struct {
 	OpenClaimCount  uint64  `json:"open_claims"`
 }
 
-// BuildReport merges the results of all parts of book, and checks them against the registry of target, which must still run. It
+// BuildReport merges the results of all generators of book, and checks them against the registry of target, which must still run. It
 // expects crashCount crashes of the leader. Violations are in the report; an error means that the check could not be performed.
 func BuildReport(ctx context.Context, book *Book, config *workload.Workload, target Target, results []*Result, crashCount int) (*Report, error) {
 	checkStart := time.Now()
@@ -126,8 +126,8 @@ func (r *run) checkAnswers(ctx context.Context, registry *client.Client, target 
 func (r *Report) addMeasurements(merged *run, crashCount int) {
 	startTime := slices.MinFunc(merged.results, func(left, right *Result) int { return left.StartTime.Compare(right.StartTime) }).StartTime
 	offsets := make([]time.Duration, len(merged.results))
-	for partIndex, result := range merged.results {
-		offsets[partIndex] = result.StartTime.Sub(startTime)
+	for generatorIndex, result := range merged.results {
+		offsets[generatorIndex] = result.StartTime.Sub(startTime)
 	}
 	courses, window := merged.traceCourses(), merged.workload.Window.Duration
 	definitions := listPhases(window)
@@ -161,10 +161,10 @@ func (r *Report) findPhase(name string) Phase {
 // addGenerators also sets the rates, and returns the time of the last seal.
 func (r *Report) addGenerators(results []*Result, courses [][]course, offsets []time.Duration) (lastSeal time.Duration) {
 	claimCount, memberCount, cpuSeconds := 0, 0, 0.0
-	for partIndex, result := range results {
-		offset := offsets[partIndex]
+	for generatorIndex, result := range results {
+		offset := offsets[generatorIndex]
 		generator := GeneratorReport{StartMs: latency.ToMilliseconds(offset), CPUSeconds: result.CPUTime.Seconds(), RetryCounts: result.RetryCounts}
-		for _, traced := range courses[partIndex] {
+		for _, traced := range courses[generatorIndex] {
 			lastSeal = max(lastSeal, offset+traced.SubmitEnd)
 			generator.LastSealMs = max(generator.LastSealMs, latency.ToMilliseconds(offset+traced.SubmitEnd))
 			generator.LastVerdictMs = max(generator.LastVerdictMs, latency.ToMilliseconds(offset+traced.VerdictEnd))
@@ -187,8 +187,8 @@ func (r *Report) addTimeline(courses [][]course, offsets []time.Duration, sample
 		r.Timeline = append(r.Timeline, make([]Second, max(index+1-len(r.Timeline), 0))...)
 		return &r.Timeline[index]
 	}
-	for partIndex, offset := range offsets {
-		for _, traced := range courses[partIndex] {
+	for generatorIndex, offset := range offsets {
+		for _, traced := range courses[generatorIndex] {
 			if traced.SubmitEnd > 0 {
 				second := getSecond(offset + traced.SubmitEnd)
 				second.SealedCount, second.MemberCount = second.SealedCount+1, second.MemberCount+int(traced.planned.CountMembers())

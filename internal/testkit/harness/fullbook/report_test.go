@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,19 +16,29 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// generateParts sends the small book to a new cluster from partCount generators, and returns their results as read from files.
-func generateParts(t *testing.T, config devnet.Config, partCount int) (Target, []*Result) {
+// runGenerators sends the small book to a new cluster from generatorCount generators, and returns their results as read from files, the largest first.
+func runGenerators(t *testing.T, config devnet.Config, generatorCount int) (Target, []*Result) {
 	t.Helper()
 	book := getSmallBook(t)
 	config.Balances, config.SourceArgs = book.ListBalances(), []string{"--blocks", fmt.Sprint(book.Chain.BlockCount)}
 	cluster := devnettest.Start(t, config)
 	target := Target{Genesis: cluster.Genesis, ReplicaURLs: cluster.ListClientURLs(), GatewayURLs: cluster.GatewayURLs, SourceURLs: slices.Repeat(cluster.SourceURLs, 2)}
-	results, workload, directory := make([]*Result, partCount), loadSmallWorkload(t), t.TempDir()
+	results, workload, directory := make([]*Result, generatorCount), loadSmallWorkload(t), t.TempDir()
 	var generators errgroup.Group
-	for index := range partCount {
+	var prepared sync.WaitGroup // No generator starts before all have checked that the registry is new.
+	prepared.Add(generatorCount)
+	options := Options{Chunks: new(Dispatcher), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	for index := range generatorCount {
 		generators.Go(func() error {
 			path := filepath.Join(directory, fmt.Sprint(index))
-			result, err := Generate(t.Context(), book, workload, target, Options{Part: Part{index, partCount}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+			options, markPrepared := options, sync.OnceFunc(prepared.Done)
+			defer markPrepared()
+			options.ObserveLoad = func(sendLoad func()) {
+				markPrepared()
+				prepared.Wait()
+				sendLoad()
+			}
+			result, err := Generate(t.Context(), book, workload, target, options)
 			if err == nil {
 				err = result.Save(path)
 			}
@@ -38,6 +49,7 @@ func generateParts(t *testing.T, config devnet.Config, partCount int) (Target, [
 		})
 	}
 	require.NoError(t, generators.Wait())
+	slices.SortFunc(results, func(left, right *Result) int { return len(right.Records) - len(left.Records) })
 	return target, results
 }
 
@@ -56,7 +68,7 @@ func countViolationsByCheck(t *testing.T, book *Book, target Target, results []*
 
 func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
 	book, config := getSmallBook(t), loadSmallWorkload(t)
-	target, results := generateParts(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, KeeperCount: 1, GatewayCount: 1}, 3)
+	target, results := runGenerators(t, devnet.Config{ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1, KeeperCount: 1, GatewayCount: 1}, 3)
 
 	t.Run("every claim is checked and timed", func(t *testing.T) {
 		report, err := BuildReport(t.Context(), book, config, target, []*Result{results[2], results[0], results[1]}, 0)
@@ -81,11 +93,12 @@ func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
 		require.Positive(t, report.GatewayPhases[1].Latency.P50)
 	})
 
-	t.Run("a missing, repeated or foreign result is refused", func(t *testing.T) {
+	t.Run("a missing, repeated or foreign result fails the run", func(t *testing.T) {
+		require.Equal(t, len(results[0].Records), countViolationsByCheck(t, book, target, results[1:])["calls"])
 		foreign := *results[2]
 		foreign.BookDigest[0]++
 		for expectedMessage, given := range map[string][]*Result{
-			"needs 3": results[:2], "has two results": {results[0], results[1], results[1]}, "another book": {results[0], results[1], &foreign},
+			"has two results": {results[0], results[1], results[0]}, "another book": {results[0], results[1], &foreign},
 		} {
 			_, err := BuildReport(t.Context(), book, config, target, given, 0)
 			require.ErrorContains(t, err, expectedMessage)
@@ -117,15 +130,14 @@ func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
 	})
 
 	t.Run("a used registry is refused", func(t *testing.T) {
-		falseIndex := slices.IndexFunc(book.Claims, func(planned Claim) bool { return planned.IsFalse })
-		_, err := Generate(t.Context(), book, config, target, Options{Part: Part{falseIndex, len(book.Claims)}, Logger: slog.Default()})
+		_, err := Generate(t.Context(), book, config, target, Options{Chunks: new(Dispatcher), Logger: slog.Default()})
 		require.ErrorContains(t, err, "start a new registry")
 	})
 }
 
 func TestFalseClaimsAreViolationsWithoutWatchers(t *testing.T) {
 	book := getSmallBook(t)
-	target, results := generateParts(t, devnet.Config{ReplicaCount: 1}, 1)
+	target, results := runGenerators(t, devnet.Config{ReplicaCount: 1}, 1)
 	counts := countViolationsByCheck(t, book, target, results)
 	require.Equal(t, book.Summarize().FalseClaimCount, counts["claims"])
 	require.Positive(t, counts["verdicts"])

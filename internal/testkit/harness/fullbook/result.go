@@ -1,7 +1,6 @@
 package fullbook
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,32 +10,12 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// Part selects every Count-th claim of a book, from the one at Index.
-type Part struct{ Index, Count int }
-
-// ParsePart parses INDEX/COUNT.
-func ParsePart(text string) (part Part, _ error) {
-	if _, err := fmt.Sscanf(text, "%d/%d", &part.Index, &part.Count); err != nil || part.String() != text || part.Index < 0 || part.Index >= part.Count {
-		return Part{}, fmt.Errorf("the part is %q, expected INDEX/COUNT with an INDEX from 0 to COUNT-1", text)
-	}
-	return part, nil
-}
-
-func (p Part) String() string { return fmt.Sprintf("%d/%d", p.Index, p.Count) }
-
-func (p Part) countClaims(book *Book) int {
-	return (len(book.Claims) - p.Index + p.Count - 1) / p.Count
-}
-
-func (p Part) getClaimIndex(recordIndex int) int { return p.Index + recordIndex*p.Count }
-
 // Result is what one generator saw. Its times count from StartTime, on that machine's monotonic clock.
 type Result struct {
 	BookDigest, RegistryID common.Hash
-	Part                   Part
 	StartTime              time.Time
 	GatewayURLs            []string
-	// Records has one element for each claim of Part.
+	// Records has one element for each claim that the generator started.
 	Records []ClaimRecord
 	// Calls has the calls that failed for good.
 	Calls checker.Result
@@ -60,6 +39,8 @@ func LoadResult(path string) (*Result, error) { return loadFile[Result](path) }
 // ClaimRecord is the course of one claim. A time is 0 if the claim did not get that far. It holds no pointer, so millions of
 // them cost the garbage collector nothing.
 type ClaimRecord struct {
+	// ClaimIndex is the index in the book.
+	ClaimIndex int
 	// The times from CallStart to SubmitStart belong to the last call of ClaimHistory. CheckEnd is the end of the last read of the
 	// registry between proving and signing.
 	Start, CallStart, ProveStart, ProveEnd, CheckEnd, SubmitStart, SubmitEnd time.Duration

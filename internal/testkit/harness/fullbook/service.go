@@ -31,8 +31,8 @@ type observations struct {
 
 func mergeObservations(results []*Result, offsets []time.Duration) *observations {
 	merged := &observations{replicas: map[string][]ReplicaSample{}, watchers: map[string][]WatcherSample{}}
-	for partIndex, result := range results {
-		offset := offsets[partIndex]
+	for generatorIndex, result := range results {
+		offset := offsets[generatorIndex]
 		merged.registry = mergeSamples(merged.registry, result.RegistrySamples, offset, func(s *RegistrySample) *time.Duration { return &s.Time })
 		for url, samples := range result.ReplicaSamples {
 			merged.replicas[url] = mergeSamples(merged.replicas[url], samples, offset, func(s *ReplicaSample) *time.Duration { return &s.Time })
