@@ -37,6 +37,10 @@ On loopback the relay only moves some CPU time, and the noise is as large as tha
 A watcher without a key deferred the claims beyond 16 MiB of backlog, and later read them from the feed again, one stream for each page. It weighed each at 512 bytes, although a waiting message stays packed,
 so the limit was 0.65 s of a load of 50,000 a second. A packed claim now weighs 128 bytes, which makes it 2.6 s. I did not measure that change by itself.
 
+That was not enough. In a later run at 30,000 claims a second, two of ten machines fell 21 and 51 s behind. The second used 670 CPU seconds against a neighbor's 199, for only 15 to 30% more counts.
+By the code, a deferred claim was counted with a checksum of every page that it reads, which a current one of a backup is not, and which costs about three times as much. I infer that this kept those watchers behind; the only profile precedes the lag.
+Both now trust a checksum for a minute. That is not measured at scale. The further counts remain: deferred claims are one range, which includes the counted ones between them.
+
 A starved process reopened the feed every second without end. The timeout of a first response now grows by the duration of the previous wait, so a process that needs 5 s opens it in six attempts.
 That delays no failover, because the client's probes detect a silent replica independently.
 

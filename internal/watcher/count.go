@@ -119,6 +119,9 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	s.waitForSplitCounts(ctx, batch.claims)
 	if batch.kind == settledWork {
 		defer s.Indexes.acquireBackgroundSlot()()
+		if s.Key == nil { // If a deferred claim cost more than a current one, a watcher that has fallen behind would stay behind.
+			ctx = index.WithSharedVerification(ctx, backupVerificationAge)
+		}
 	}
 	checker := s.takeChecker()
 	defer checker.returnToPool()
