@@ -49,3 +49,29 @@ I expected a gain of ten times, but two thirds of the remainder are the cache mi
 
 Of the state's 3.4 s in a profile, 2.7 were the address table's cache, which doubled 14 times and took each cache miss and page fault on one core. Its rows are now counted first, and
 then inserted by all cores. The other 0.7 s sorted the genesis balances for the fingerprint, which all cores do now. The two were not timed separately.
+
+## On separate machines
+
+One run each of the whole book, with packs on the replicas. The rates differ, because other work changed between them.
+
+| | Before, at 15,000 claims a second | With the above, at about 27,000 |
+|---|---|---|
+| Start | 6.2 s | 3.0 s |
+| Copy of the log | 3 s | **13.7 s**, with its apply |
+| The rest of the apply | 5 s | 0.1 s |
+| Packs | 7.2 s | 0.15 s |
+| Serves after it answers | 15.1 s | **14.0 s** |
+
+My wrong guess was that apply would be the limit, so I had left the copy at one request of 8 MiB at a time. It reached about 41 MB/s, by estimate from its entries. Its source had one idle core, and lost a quarter of its time
+to the host. The receiver's apply kept pace, and slack then throttled the cluster to 9,000 claims a second for a limit that was not the receiver's.
+
+A request names the term of its first position, and its reply is bounded in bytes, so the next position is unknown until it arrives. The replica now guesses: it asks each other follower for the entries from 90% of a reply further on,
+and uses such a reply only once its own committed log contains that position. No message changed.
+
+| Simulation, seed 1 | One source | Several |
+|---|---|---|
+| Each follower sends at 1.5 times the log's rate, and apply can do 3 times | 11.8 s | 7.2 s |
+| The receiver's link is the limit, as in the first table | 9.53 s | 9.56 s |
+
+In the same run, a replica that lost 54% of its time to the host stayed out of service for 64 s while it received every pack. Sending a lagging replica no packs would help it, but only the sender can decide that,
+since it may need that replica for a majority. That is not built.

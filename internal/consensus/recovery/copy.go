@@ -26,6 +26,13 @@ type copyState struct {
 	request    *pb.Fetch // the unanswered request, if any
 	sentAt     time.Duration
 	batchCount uint64
+	// responder has request. It is source, unless isPrefetched.
+	responder    uint64
+	isPrefetched bool
+	// prefetches ascend, by stride entries, and begin below sourceCommitIndex. refusingIDs get no further one.
+	prefetches                []*prefetch
+	stride, sourceCommitIndex uint64
+	refusingIDs               []uint64
 }
 
 // ServeFetch answers a recovering replica with batches of batchBytes of committed entries. Uncommitted entries are
@@ -56,7 +63,8 @@ func ServeFetch(log *raftlog.Log, fetch *pb.Fetch, batchBytes uint64) *pb.FetchR
 // HandleFetchReply processes a reply from ServeFetch.
 func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 	request := p.copy.request
-	if request == nil || from != p.copy.source || reply.GetNonce() != request.GetNonce() {
+	if request == nil || from != p.copy.responder || reply.GetNonce() != request.GetNonce() {
+		p.storePrefetchReply(from, reply)
 		return
 	}
 	p.copy.request, p.isFetchStalled = nil, false
@@ -66,6 +74,13 @@ func (p *Procedure) HandleFetchReply(from uint64, reply *pb.FetchReply) {
 		p.copy.batchCount = max(p.copy.batchCount/2, 1)
 	} else if elapsed < fetchTimeout/4 && reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
 		p.copy.batchCount = min(p.copy.batchCount*2, maxFetchBatchCount)
+	}
+	if reply.GetStatus() == pb.FetchStatus_FETCH_STATUS_PARTIAL {
+		p.copy.stride, p.copy.sourceCommitIndex = uint64(len(reply.GetEntries()))*prefetchStridePercent/100, reply.GetCommitIndex()
+	} else if p.copy.isPrefetched && reply.GetStatus() != pb.FetchStatus_FETCH_STATUS_COMPLETE { // The source may still have the entries.
+		p.copy.refusingIDs = append(p.copy.refusingIDs, from)
+		p.continueCopy()
+		return
 	}
 	switch reply.GetStatus() {
 	case pb.FetchStatus_FETCH_STATUS_PARTIAL, pb.FetchStatus_FETCH_STATUS_COMPLETE:
@@ -99,7 +114,7 @@ func (p *Procedure) handleMismatch(from uint64, reply *pb.FetchReply) {
 }
 
 func (p *Procedure) startCopy(copyPhase phase, source uint64) {
-	p.phase, p.copy.source, p.copy.batchCount = copyPhase, source, 1
+	p.phase, p.copy = copyPhase, copyState{source: source, batchCount: 1}
 	p.continueCopy()
 }
 
@@ -113,12 +128,16 @@ func (p *Procedure) continueCopy() {
 	if p.fetchTimeout > fetchTimeout {
 		p.description += "; the link is slow or loses messages"
 	}
+	if p.continueFromPrefetch() {
+		return
+	}
 	p.copy.request = &pb.Fetch{
 		Nonce: p.host.CreateID(), After: after.ToProto(), BatchCount: p.copy.batchCount,
 		IncludeUncommitted: p.phase == phaseCopyingFloor || p.refillsUncommitted,
 	}
-	p.copy.sentAt = p.host.Now()
+	p.copy.responder, p.copy.sentAt, p.copy.isPrefetched = p.copy.source, p.host.Now(), false
 	p.host.SendFetch(p.copy.source, p.copy.request)
+	p.sendPrefetches()
 }
 
 func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
@@ -138,7 +157,7 @@ func (p *Procedure) appendFetched(after raftlog.EntryID, reply *pb.FetchReply) {
 	switch {
 	case isComplete && p.isRefilling:
 		p.startAttempt()
-	case isComplete && p.phase == phaseCopyingCommitted:
+	case isComplete && p.phase == phaseCopyingCommitted && !p.copy.isPrefetched: // Another replica may be behind the source.
 		p.startFence()
 	default:
 		p.continueCopy()

@@ -228,7 +228,7 @@ func (p *Procedure) HandleTimer() {
 		if p.copy.request != nil && p.host.Now()-p.copy.sentAt >= p.fetchTimeout {
 			p.isFetchStalled = p.fetchTimeout == maxFetchTimeout
 			p.fetchTimeout = min(2*p.fetchTimeout, maxFetchTimeout)
-			p.abandonSource(p.copy.source)
+			p.abandonSource(p.copy.responder)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	transfersPerClaim = 4
 	// baseCapacity is the number of claims that a replica can apply in a second.
 	baseCapacity = 16_000
+	// peakRate is the number of claims a second of the whole book.
+	peakRate = 30_000
 )
 
 // loadResult describes the writes that were answered during a measurement.
@@ -221,25 +223,33 @@ func TestSlowFollowerOfAnIdleClusterDelaysNoWrite(t *testing.T) {
 	require.Zero(t, longest)
 }
 
-// The former leader applies twice as fast as the log grows, and copies it six times as fast. Its start takes 2 s.
-func TestLeaderKilledForTenSecondsServesWithinTenSeconds(t *testing.T) {
-	const offeredRate, downtime = 30_000, 12 * time.Second
-	c := startScaledCluster(t, getLANLatency, 2*offeredRate)
-	c.startLoadMeter(offeredRate)
+// requireReturnOfKilledLeader keeps the leader down for 10 s and a start of 2 s. Its log arrives at linkRate on each of the links that
+// selectLink distinguishes.
+func requireReturnOfKilledLeader(t *testing.T, capacity, linkRate int, selectLink func(envelope) uint64) {
+	c := startScaledCluster(t, getLANLatency, capacity)
+	c.startLoadMeter(peakRate)
 	c.runFor(3 * time.Second)
 	leader, _ := c.getRoles()
 	leader.killProcess()
-	var busyUntil time.Duration
+	busyUntil := map[uint64]time.Duration{}
 	c.intercept = func(sent envelope) bool {
-		entryCount := len(sent.message.GetFetchReply().GetEntries())
+		entryCount, link := len(sent.message.GetFetchReply().GetEntries()), selectLink(sent)
 		if entryCount > 0 {
-			busyUntil = max(busyUntil, c.now) + getEntryDelay(6*offeredRate)*time.Duration(entryCount)
-			c.scheduleEvent(busyUntil-c.now, func() { c.scheduleArrival(sent) })
+			busyUntil[link] = max(busyUntil[link], c.now) + getEntryDelay(linkRate)*time.Duration(entryCount)
+			c.scheduleEvent(busyUntil[link]-c.now, func() { c.scheduleArrival(sent) })
 		}
 		return entryCount > 0
 	}
-	c.runFor(downtime)
+	c.runFor(12 * time.Second)
 	leader.startProcess()
 	require.True(t, c.runUntil(10*time.Second, leader.isReady))
 	require.Zero(t, leader.receivedSnapshotCount)
+}
+
+func TestLeaderKilledForTenSecondsServesWithinTenSeconds(t *testing.T) {
+	requireReturnOfKilledLeader(t, 2*peakRate, 6*peakRate, func(sent envelope) uint64 { return sent.to })
+}
+
+func TestKilledLeaderCopiesTheLogFromSeveralBusyFollowers(t *testing.T) {
+	requireReturnOfKilledLeader(t, 3*peakRate, 3*peakRate/2, func(sent envelope) uint64 { return sent.from })
 }
