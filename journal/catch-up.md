@@ -75,3 +75,6 @@ and uses such a reply only once its own committed log contains that position. No
 
 In the same run, a replica that lost 54% of its time to the host stayed out of service for 64 s while it received every pack. Sending a lagging replica no packs would help it, but only the sender can decide that,
 since it may need that replica for a majority. That is not built.
+
+500 further runs of the random fault simulations passed, and reached every line of that code. With real processes on 4 busy cores, a leader that had missed 27 s at 2,500 claims a second served after 5.7 s. It was not run on
+separate machines by then.
