@@ -48,3 +48,27 @@ The apply thread was no longer the limit: it took 10.7 µs a claim, from 70 to 7
 
 Wrong guess: that twice the machines would leave each role's CPU time for a claim as it was. It rose by half or more in every role but the replicas. At nearly the same rate, each machine had half the calls to batch,
 and a large claim called twice as many shards. These hosts also withheld more.
+
+## Second round: 198de90d
+
+Clients now [take each shard's part directly](source-shards.md), the feed passes through gateways, and [batches follow the load](path-pacing.md). The 16 sources were two copies of 8 shards, beside 12 gateways,
+10 machines of watchers and 10 generators. I dropped two further generators whose hosts withheld a third or more under a test load, and a third one before run 5. The leader was killed at 25 s.
+
+| | Run 4 | Run 5 |
+|---|---|---|
+| Packs go to | Replicas | The archive |
+| Concurrent borrowers | 18,000 | 19,800 |
+| Time, less one window | 111 s | About 98 s |
+| Claims a second: whole run; before the crash | 17,980; 27,000 | About 20,000; 36,000 |
+| Wrong claims, verdicts or balances | 0 | **Not checked** |
+| Slowest refutation | 1.23 s | |
+| The killed replica serves after it answers | **14.0 s** | **14.5 s** |
+| Longest outage of a replica without a fault | **64 s**, on a host that withheld 54% | |
+| Largest lag of a watcher (at most 5 s) | **51 s** | |
+| Generators had sealed their part: half; 90%; all | 65; 86; 111 s | |
+| CPU µs a claim: replicas; sources; gateways; watchers; generators | 640; 1,060; 650; 1,270; 950 | |
+
+My script gave the report of run 5 a result file of run 4, and I had given the machines back before I read its refusal. Its rates are from the generators' logs.
+
+The sources no longer collapsed, and a shard on a host that withheld 53% no longer set the pace. **The tail was now 42% of run 4:** three generators on slow hosts finished up to 46 s after the median. Real borrowers
+are not tied to a machine, so generators now take the book in 2,000 chunks from one counter. My test load had found none of those three: a host withholds far more from a machine that wakes often than from one that computes.
