@@ -51,7 +51,7 @@ and a large claim called twice as many shards. These hosts also withheld more.
 
 ## Second round: 198de90d
 
-Clients now [take each shard's part directly](source-shards.md), the feed passes through gateways, and [batches follow the load](path-pacing.md). The 16 sources were two copies of 8 shards, beside 12 gateways,
+Clients now [take each shard's part directly](claim-parts.md), the feed passes through gateways, and [batches follow the load](path-pacing.md). The 16 sources were two copies of 8 shards, beside 12 gateways,
 10 machines of watchers and 10 generators. I dropped two further generators whose hosts withheld a third or more under a test load, and a third one before run 5. The leader was killed at 25 s.
 
 | | Run 4 | Run 5 |
