@@ -65,6 +65,8 @@ One run each of the whole book, with packs on the replicas. The rates differ, be
 My wrong guess was that apply would be the limit, so I had left the copy at one request of 8 MiB at a time. It reached about 41 MB/s, by estimate from its entries. Its source had one idle core, and lost a quarter of its time
 to the host. The receiver's apply kept pace, and slack then throttled the cluster to 9,000 claims a second for a limit that was not the receiver's.
 
+A run at 40,000 to 45,000 claims a second with packs sent to the archive showed the same: 14.2 s for the copy, with apply waiting for it. That source was also the archive's writer.
+
 A request names the term of its first position, and its reply is bounded in bytes, so the next position is unknown until it arrives. The replica now guesses: it asks each other follower for the entries from 90% of a reply further on,
 and uses such a reply only once its own committed log contains that position. No message changed.
 

@@ -27,7 +27,8 @@ A restore never stops silently at a missing object: it compares its position wit
 
 On injected time, each of five replicas is stopped in turn, and a claim that is sealed just afterwards is restored 5 s later. One checkpoint serves all of those writers.
 With real processes, on a directory and on SeaweedFS, a cluster is restored to a commit index, extended, audited and archived into the same bucket, and its predecessor's epoch still restores.
-The lag under the book's load was not measured.
+In one run of the whole book on separate machines, the replicas reported a lag of 1.2 to 2.3 s afterwards; its maximum was not sampled. A writer that lost its quorum was replaced after 2 s,
+and checkpoints of 0.26 and 2.2 GB took 8 and 21 s.
 
 ## Eviction
 
