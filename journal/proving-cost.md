@@ -53,7 +53,7 @@ So proving alone is about 450 µs a claim on that machine. Only whole trees remo
 adds the [calls between shards](source-shards.md#calls-between-shards), and sends most proofs twice.
 
 On the cluster, 8 shards took about 2,300 µs a claim in all, against 2,600 to 2,700 with format 1 and no batches (one run and two). That run was partly uncached, overloaded and short of
-processors: see [Proofs from uncached files](uncached-proofs.md#what-is-left). Proving was 34% of its first 10 s, of which half was loading tables.
+processors: see [Proofs from uncached files](uncached-proofs.md#on-the-cluster). Proving was 34% of its first 10 s, of which half was loading tables.
 
 ## Format 3
 

@@ -68,9 +68,7 @@ With limits of 10,000, 9,000 and 9,000 claims a second, and 11,000 offered, slac
 | Heartbeats carry the commit index while the window is in use. It had waited behind the queued appends, so a tick crossed that queue twice. | 90%, with one election |
 | A busy leader's credit counts up to a longer start delay. Its own window had made it look 190 ms away. | 94 to 99% in four seeds |
 
-## Real processes
-
-ZONES
+All of these figures are from the simulation. The numbers of the runs with real processes were lost.
 
 ## What stands in the way
 
