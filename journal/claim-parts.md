@@ -39,7 +39,7 @@ A call goes to the replica with the fewest in progress. With one of 4 × 2 proce
 
 ## Results
 
-Eight shards of the `medium` chain and the client shared 4 cores, over TLS, at load averages of 95 to 200 on 32 virtual cores. That about doubles CPU time, so compare within a round.
+Eight shards of the `medium` chain and the client shared 4 cores, over TLS, at load averages of 95 to 200 on 32 virtual cores. That inflates CPU time, so compare within a round.
 `BCR_BENCH_SOURCE_URLS=... go test ./internal/source/endtoend -run '^$' -bench RunningSource/routed -benchtime 15000x -count 2` has 512 callers; each figure is the second count.
 
 | Three alternating rounds | Sources, µs a claim | Client's calls of the source, µs | Claims a second |
@@ -48,11 +48,26 @@ Eight shards of the `medium` chain and the client shared 4 cores, over TLS, at l
 | [Table format 3](proving-cost.md#format-3) and parts | 901; 759; 769 | 394; 333; 347 | 2,350; 3,410; 3,291 |
 | Also [full packets](fewer-packets.md) | 855; 737; 741 | 397; 332; 343 | 2,755; 3,345; 2,989 |
 
-Parts by themselves, on the same running shards (one run each): the sources went from 1,254 to 743 µs, and the client from 171 to 399. **So the client pays for half of the gain,** by decompressing, hashing and compressing the members,
+Parts by themselves, on the same running shards (one run each): the sources went from 1,254 to 743 µs, and the client from 171 to 399. **So the client pays for almost half of that gain,** by decompressing, hashing and compressing the members,
 and it moves away from its own target. Loopback understates the gain, because the hop that is saved costs 260 µs on separate machines.
 
 `RunningSource/overload` has 8,192 callers on four clients. b6730c29 did not finish 25,000 claims in 100 s. The new code did 1,950, 3,540 and 3,220 a second without a refusal, and its slowest claim took 10.0, 5.6 and 6.0 s.
 The first of those three still had the unrouted start.
+
+On a quiet machine, with 8 cores for the source and 8 for the client, b6730c29 and cf77ea8c alternated three times (`-benchtime 30000x`). The second has all of these changes.
+
+| µs a claim | Before | After |
+|---|---|---|
+| 8 shards | 1,047; 1,072; 1,105 | 523; 526; 562 |
+| The client's calls of them | 145; 170; 167 | 329; 356; 372 |
+| An undivided source | 598; 608; 627 | 381; 372; 414 |
+| The client's calls of it | 111; 107; 117 | 98; 93; 98 |
+| A whole client against stubs, without shards (`./client`, `ClaimHistory/mix`) | 297; 302; 328 | 302; 288; 335 |
+
+On the cluster, 16 machines served the whole book once as 16 shards before these changes, and once as 8 × 2 after them, on other hosts. Their cores times their run time went from 3,100 to 1,480 µs a claim, and their tunnels from 960 to 280.
+With 18,000 borrowers the sources refused nothing, and were about 70% idle. A generator went from 1,015 to 954 µs. A large proof's p99 stayed at 3.3 s; most shards read about 4 GB from disk during that run.
+
+**Both targets, 300 and 150 µs, are missed.** An undivided source spends 60% of its time in the tables and events, with no part above a sixth, and a tenth each on copies and on sending.
 
 ## Wrong guesses
 

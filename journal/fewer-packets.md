@@ -27,4 +27,4 @@ TCP segments for a claim of the standard mix, acknowledgments included, between 
 | Parts from the shards | 5.4; 5.0; 5.1 |
 | Also these changes | 1.9; 1.7; 1.8 |
 
-On loopback that saved 3 to 5% of the sources' CPU time, and none of the client's. The changes were not timed separately. They apply to the listener of every daemon, and to every Go client.
+On loopback that saved 3 to 5% of the sources' CPU time, and none of the client's. The changes were not timed separately. On the cluster, these and the parts together took the tunnel from 960 to 280 µs a claim at the sources, and from 520 to 310 at the generators (one run each). They apply to the listener of every daemon, and to every Go client.

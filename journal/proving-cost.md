@@ -89,4 +89,4 @@ Wrong guesses: whole trees were expected to be several times faster, as in the p
 save misses of the TLB, and were slower; we did not find why. The checksum and the filter were not timed separately.
 
 **For real blocks** the checksum and the filter apply, but not the small groups: decompressing a frame of 64 events dominates. `./internal/source/evm`, `Prover` went from 13.7, 12.7 and 12.1 µs a member to 10.8, 10.8 and 10.7.
-So the figures of the simulated chain understate a real source's cost about fourfold.
+So the figures of the simulated chain understate a real source's cost about threefold.

@@ -56,6 +56,7 @@ directories. It was left, since the target was 10 minutes. Four responses to sha
 
 On 16 shards, shard 0 took 342 s and the others 190 s. Its log showed that half of the difference was idle time: for 72 s of its last merge, it waited for one worker that had the list of a busy token, which had started in
 hash order. A merge now starts the longest partitions first. Encoding shard 0 of the `medium` chain again on 4 busy cores (`./internal/index/encode`, `Merge`) went from 2.7, 2.7 and 2.3 s to 2.6, 1.8 and 1.7 s.
+On the cluster, the two replicas of shard 0 of 8 then took about 293 and 388 s, and shard 1 took 212 s. So that run shows no gain beyond the differences between its hosts.
 
 Eight machines copied the index at 50 MB/s each, because all took the same shard at the same time. A download now takes six shards at once. Shard 0's link still bounds it, at about 20 s for each machine that copies (arithmetic).
 
