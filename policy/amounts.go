@@ -65,7 +65,6 @@ var (
 		"Repay":           {defineAmount("repaid", 0, claim.Topic1)},
 		"DeficitCreated":  {defineAmount("written off", 0, claim.Topic2)},
 	}
-	usdValue = amountField{label: "worth", dataWord: 1, fixedToken: token{"USD", 8}}
 
 	// amountFields is keyed by the protocol's name and the event's.
 	amountFields = map[string]map[string][]amountField{
@@ -81,20 +80,21 @@ var (
 			"Borrow":          {defineAmount("borrowed", 1, 0)},
 			"RepayBorrow":     {defineAmount("repaid", 2, 0)},
 		},
+		// usdValue is omitted: its unit is that of the market's price feeds, such as ETH. basePaidOut can exceed the debt.
 		"compound-v3": {
-			"AbsorbDebt":       {defineAmount("repaid", 0, 0), usdValue},
-			"AbsorbCollateral": {defineAmount("seized", 0, claim.Topic3), usdValue},
+			"AbsorbDebt":       {defineAmount("credited", 0, 0)},
+			"AbsorbCollateral": {defineAmount("seized", 0, claim.Topic3)},
 		},
 		"morpho-blue": {
 			"Liquidate": {defineAmount("repaid", 0, 0), defineAmount("seized", 2, 0), defineAmount("written off", 3, 0)},
 			"Borrow":    {defineAmount("borrowed", 1, 0)},
 			"Repay":     {defineAmount("repaid", 0, 0)},
 		},
-		"morpho-midnight":      {"Liquidate": {defineAmount("repaid", 2, 0), defineAmount("seized", 1, claim.Topic2)}},
+		"morpho-midnight":      {"Liquidate": {defineAmount("repaid", 2, 0), defineAmount("seized", 1, claim.Topic2), defineAmount("written off", 6, 0)}},
 		"morpho-optimizers-v2": {"Liquidated": {defineAmount("repaid", 1, 0), defineAmount("seized", 2, 0)}},
 		"morpho-optimizer-v3":  {"Liquidated": {defineAmount("repaid", 0, claim.Topic3), defineAmount("seized", 2, claim.Data0+1)}},
 		"liquity-v1":           {"TroveLiquidated": {{"debt", 0, 0, token{"LUSD", 18}}, {"seized", 1, 0, token{"ETH", 18}}}},
-		"crvusd":               {"Liquidate": {{"debt", 2, 0, token{"crvUSD", 18}}, defineAmount("seized", 0, 0)}},
+		"crvusd":               {"Liquidate": {{"debt", 2, 0, token{"crvUSD", 18}}, defineAmount("seized", 0, 0), {"seized", 1, 0, token{"crvUSD", 18}}}},
 	}
 )
 
@@ -105,7 +105,8 @@ var tokens = defineTokens(map[token][]string{
 		"0xA0b86991c6218b36c1d19D4a2e9Eb0cE3606eB48", "0x833589fCD6eDb6E08f4c7C32D4f71b54bdA02913",
 		"0x0b2C639c533813f4Aa9D7837CAf62653d097Ff85", "0xaf88d065e77c8cC2239327C5EDb3A432268e5831",
 	},
-	{"USDT", 6}:    {"0xdAC17F958D2ee523a2206206994597C13D831ec7", "0x94b008aA00579c1307B0EF2c499aD98a8ce58e58", "0xFd086bC7CD5C481DCC9C85ebE478A1C0b69FCbb9"},
+	{"USDT", 6}:    {"0xdAC17F958D2ee523a2206206994597C13D831ec7", "0x94b008aA00579c1307B0EF2c499aD98a8ce58e58"},
+	{"USD₮0", 6}:   {"0xFd086bC7CD5C481DCC9C85ebE478A1C0b69FCbb9"},
 	{"DAI", 18}:    {"0x6B175474E89094C44Da98b954EedeAC495271d0F", "0xDA10009cBd5D07dd0CeCc66161FC93D7c9000da1"},
 	{"WBTC", 8}:    {"0x2260FAC5E5542a773Aa44fBCfeDf7C193bc2C599", "0x68f180fcCe6836688e9084f035309E29Bf0A2095", "0x2f2a2543B76A4166549F7aaB2e75Bef0aefC5B0f"},
 	{"cbBTC", 8}:   {"0xcbB7C0000aB88B473b1f5aFd9ef808440eed33Bf"},
