@@ -42,18 +42,43 @@ func fetchCheckpoint(t *testing.T, cluster *devnet.Cluster) ledger.SignedCheckpo
 	return checkpoint
 }
 
+// freezeChain submits a checkpoint that conflicts with the newest committed one.
+func freezeChain(t *testing.T, cluster *devnet.Cluster) {
+	keys, err := attestor.LoadKeys(cluster.Hosts[0].AttestorKey)
+	require.NoError(t, err)
+	committed := fetchCheckpoint(t, cluster)
+	forked := ledger.SignedCheckpoint{Checkpoint: committed.Checkpoint}
+	forked.HeaderHash = common.Hash{1}
+	forked.Attestations = []ledger.Attestation{forked.Sign(keys[0])}
+	_, err = devnettest.NewClient(t, cluster).SubmitConflict(t.Context(), &bcrv1.SubmitConflictRequest{First: committed.ToProto(), Second: forked.ToProto()})
+	require.NoError(t, err)
+}
+
+func TestFrozenChainEndsCombinedCleanAndHidesNoEventOfAnother(t *testing.T) {
+	t.Parallel()
+	deployment, operator := startTwoChains(t)
+	const cleanWallet, liquidatedWallet = "0x1111111111111111111111111111111111111111", "0x2222222222222222222222222222222222222222"
+	for _, name := range deployment.Names {
+		operator.runCommand("series add --chain %s --first-height 0", name)
+	}
+	require.NoError(t, liquidateOnChain(t, deployment.Clusters[1], common.HexToAddress(liquidatedWallet)))
+	operator.waitForOutput(`Verdict +EVENTS_FOUND`, "verdict --wallet %s", liquidatedWallet)
+	operator.waitForOutput(`Verdict +CLEAN`, "verdict --wallet %s", cleanWallet)
+
+	freezeChain(t, deployment.Clusters[0])
+	output, exitCode := operator.tryCommand("verdict --wallet %s", cleanWallet)
+	require.Regexp(t, `^Verdict +UNKNOWN\n(.+\n)*Reason +FROZEN on ethereum\n`, output)
+	require.Equal(t, 4, exitCode)
+	output, exitCode = operator.tryCommand("verdict --wallet %s", liquidatedWallet)
+	require.Regexp(t, `^Verdict +EVENTS_FOUND\n(.+\n)*Reason +EVENT_PROVEN on base\n`, output)
+	require.Equal(t, 2, exitCode)
+}
+
 func TestFrozenOrStoppedChainDoesNotHoldUpAnother(t *testing.T) {
 	t.Parallel()
 	deployment, operator := startTwoChains(t)
 	ethereum := deployment.Clusters[0]
-	keys, err := attestor.LoadKeys(ethereum.Hosts[0].AttestorKey)
-	require.NoError(t, err)
-	committed := fetchCheckpoint(t, ethereum)
-	forked := ledger.SignedCheckpoint{Checkpoint: committed.Checkpoint}
-	forked.HeaderHash = common.Hash{1}
-	forked.Attestations = []ledger.Attestation{forked.Sign(keys[0])}
-	_, err = devnettest.NewClient(t, ethereum).SubmitConflict(t.Context(), &bcrv1.SubmitConflictRequest{First: committed.ToProto(), Second: forked.ToProto()})
-	require.NoError(t, err)
+	freezeChain(t, ethereum)
 
 	const firstWallet, secondWallet = "0x1111111111111111111111111111111111111111", "0x2222222222222222222222222222222222222222"
 	operator.requireRefusal(`frozen`, "claim submit --chain ethereum --wallet %s", firstWallet)
