@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -26,7 +28,7 @@ func (s *adminService) SetArchive(ctx context.Context, request *bcrv1.SetArchive
 	current, err := readConsistent(ctx, s.backend, nil, func(view *registry.View) (registry.Archive, error) { return view.GetArchive(), nil })
 	// Ending the eviction must work while the archive is down.
 	if url := request.GetUrl(); err == nil && url != "" && (url != current.URL || request.GetAllowsEviction()) {
-		err = s.initializeArchive(ctx, url)
+		err = s.initializeArchive(ctx, url, url == current.URL)
 	}
 	if err != nil {
 		return nil, err
@@ -36,13 +38,19 @@ func (s *adminService) SetArchive(ctx context.Context, request *bcrv1.SetArchive
 }
 
 // initializeArchive writes the marker only if every voter reads a new object, so that a directory on one host's own disk is refused.
-func (s *adminService) initializeArchive(ctx context.Context, url string) error {
+// If isCurrent, the marker must exist: a new one below the mount point of an unmounted directory would attract the only copies of packs.
+func (s *adminService) initializeArchive(ctx context.Context, url string, isCurrent bool) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	key := "probes/" + rand.Text()
 	bucket, err := archive.Open(ctx, url, s.config.Genesis.RegistryID)
 	if apierror.ReasonOf(err) == apierror.InvalidArgument {
 		return err
+	}
+	if err == nil && isCurrent {
+		if _, err = bucket.Get(ctx, archive.MarkerKey, 0, 1); errors.Is(err, archive.ErrNotFound) {
+			err = fmt.Errorf("it lacks the marker %x/%s: mount its file system, or create that object with any text if the archive is permanently lost", s.config.Genesis.RegistryID[:], archive.MarkerKey)
+		}
 	}
 	if err == nil {
 		err = bucket.Put(ctx, key, []byte{1})
