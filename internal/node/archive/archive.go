@@ -175,6 +175,9 @@ func (b *Bucket) Get(ctx context.Context, key string, offset, size int64) ([]byt
 // List returns the names of the objects and subdirectories in directory, which ends in a slash.
 func (b *Bucket) List(ctx context.Context, directory string) ([]string, error) {
 	names, err := runUntilDone(ctx, func() (names []string, _ error) {
+		if b.directory != "" {
+			return listDirectory(filepath.Join(b.directory, directory))
+		}
 		for listing := b.objects.List(&blob.ListOptions{Prefix: directory, Delimiter: "/"}); ; {
 			object, err := listing.Next(ctx)
 			if errors.Is(err, io.EOF) {
@@ -187,6 +190,18 @@ func (b *Bucket) List(ctx context.Context, directory string) ([]string, error) {
 		}
 	})
 	return names, describeFailure("list", directory, err)
+}
+
+// listDirectory replaces the library's listing, which omits what it cannot read. A restore would then select an earlier epoch.
+func listDirectory(directory string) (names []string, _ error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, nil
 }
 
 func describeFailure(operation, key string, cause error) error {

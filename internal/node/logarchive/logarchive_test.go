@@ -3,11 +3,14 @@ package logarchive
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -240,5 +243,73 @@ func TestRestoreFailsAtEachMissingOrDamagedObject(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
+	a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+}
+
+func TestRestoreToATimeWithinAnOutageFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, a := newLog(t), newArchive(t)
+		a.uploadLog(log)
+		time.Sleep(time.Minute)
+		indexBeforeOutage, outageTime := log.appendTicks(1, 5), time.Now()
+		a.uploadLog(log)
+		log.appendTicks(1, 5)
+		time.Sleep(time.Hour)
+		a.uploadLog(log)
+
+		_, err := a.restoreState(RestorePoint{Time: outageTime.Add(time.Minute)})
+		require.ErrorContains(t, err, fmt.Sprint("--commit-index ", indexBeforeOutage))
+		a.requireRestored(RestorePoint{Time: outageTime.Add(5 * time.Second)}, log.snapshots[indexBeforeOutage])
+		a.requireRestored(RestorePoint{Time: time.Now().Add(time.Hour)}, log.snapshots[log.getLastIndex()])
+	})
+}
+
+func TestRestoreDoesNotSkipAnUnreadableEpoch(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	a.uploadLog(log)
+	a.store.epoch, a.head = 2, head{}
+	a.uploadLog(log)
+	directory := a.listFiles("")[0]
+	if os.Geteuid() == 0 { // Root ignores the mode. To a recursive listing, an empty directory is the same as an unreadable one.
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
+	}
+	require.NoError(t, os.Chmod(directory, 0))
+	defer func() { require.NoError(t, os.Chmod(directory, 0o700)) }()
+	_, err := a.restoreState(RestorePoint{})
+	require.ErrorContains(t, err, "epochs/2/head")
+}
+
+func TestWriteWithALostAnswerChangesNoRestore(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	a.uploadLog(log)
+	for range 4 {
+		// The objects are stored, but the head does not record them, and the next writer repeats them with further entries.
+		acknowledged := a.head
+		a.minReplayBytes = 1
+		log.appendTicks(1, 15)
+		a.uploadLog(log)
+		a.head, a.minReplayBytes = acknowledged, defaultMinReplayBytes
+		require.NoError(t, a.store.putJSON(t.Context(), headKey, a.head))
+		a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+		log.appendTicks(1, 15)
+		a.uploadLog(log)
+		a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+	}
+}
+
+// Expected to fail: a restore should fall back to an earlier checkpoint and the intact log. The test passes while that needs a manual step.
+func TestKnownIssueRestoreStopsAtADamagedCheckpoint(t *testing.T) {
+	log, a := newLog(t), newArchive(t)
+	a.minReplayBytes = 1
+	a.uploadLog(log)
+	log.appendTicks(1, 5)
+	a.uploadLog(log)
+	manifests, parts := a.listFiles("checkpoints/*"), a.listFiles("checkpoint-parts/*/0")
+	require.Len(t, manifests, 2)
+	require.NoError(t, os.Truncate(parts[1], 10))
+	_, err := a.restoreState(RestorePoint{})
+	require.ErrorIs(t, err, errDamaged, "the issue is fixed: remove its row from docs/known-issues.md")
+
+	require.NoError(t, os.Remove(manifests[1]))
 	a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
 }

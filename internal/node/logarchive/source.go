@@ -24,15 +24,19 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
-// maxConcurrentReads is the number of objects that a restore downloads at once.
-const maxConcurrentReads = 32
+const (
+	// maxConcurrentReads is the number of objects that a restore downloads at once.
+	maxConcurrentReads = 32
+	// maxPositionAge bounds how far the restored position precedes RestorePoint.Time, if the archive has later entries.
+	maxPositionAge = 5 * time.Second
+)
 
 // RestorePoint selects an archived commit position. The zero value is the last one of the newest epoch.
 type RestorePoint struct {
 	Epoch uint64
 	// CommitIndex, unless it is 0, is restored exactly.
 	CommitIndex uint64
-	// Time, unless it is zero, selects the last position that a replica has seen committed by then.
+	// Time, unless it is zero, selects the last position that a replica has seen committed by then. See maxPositionAge.
 	Time time.Time
 }
 
@@ -149,13 +153,18 @@ func (s *Source) ReplayLog(ctx context.Context, machine statemachine.StateMachin
 }
 
 func (s *Source) replayGroups(ctx context.Context, machine statemachine.StateMachine, reportProgress progress.Func) error {
-	for position := s.checkpoint.last; position.Index < s.getMaxIndex(); {
+	for position, positionMs := s.checkpoint.last, s.checkpoint.unixMs; position.Index < s.getMaxIndex(); {
 		names, err := listNames(ctx, s.store.bucket, s.store.getPrefix()+getGroupDirectory(position.Index), parseChunkName)
 		if err != nil {
 			return err
 		}
 		chain, hasLaterChunk := s.selectChunks(names, position)
 		if len(chain) == 0 {
+			// The entries of an outage of the archive all have the time of its end, so some of them may precede the point.
+			if positionTime := time.UnixMilli(positionMs); hasLaterChunk && s.point.Time.Sub(positionTime) > maxPositionAge {
+				return fmt.Errorf("the archive received nothing from %s until after --time, so the commit times of the entries after index %d are unknown",
+					positionTime.UTC().Format(time.RFC3339), position.Index)
+			}
 			if s.point.CommitIndex == 0 && (hasLaterChunk || position.Compare(s.logEnd) >= 0) {
 				return nil
 			}
@@ -163,7 +172,7 @@ func (s *Source) replayGroups(ctx context.Context, machine statemachine.StateMac
 		}
 		keys := make([]string, len(chain))
 		for i, name := range chain {
-			keys[i] = name.getKey()
+			keys[i], positionMs = name.getKey(), max(positionMs, name.unixMs)
 		}
 		err = s.downloadObjects(ctx, keys, func(index int, content []byte) (err error) {
 			reportProgress.Report("commit_index", position.Index, cmp.Or(s.point.CommitIndex, s.logEnd.Index))
