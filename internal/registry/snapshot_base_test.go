@@ -2,6 +2,7 @@ package registry_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"path"
 	"testing"
@@ -112,4 +113,43 @@ func TestPowerLossDuringASnapshotWithABaseLeavesEitherState(t *testing.T) {
 	receiver.Restart(func() { receiver.Config.FS = lastCrash })
 	require.Equal(t, source.DigestReads(source.Registry), source.DigestReads(receiver))
 	requireIndexedClaims(t, receiver.View())
+}
+
+func TestSnapshotOfALaterEpochReplacesAnOldDisk(t *testing.T) {
+	source := newSourceLog(t, 1, statemachine.RulesVersion, 200)
+	// The second receiver has continued after the position of the restore.
+	receivers := []*registrytest.RandomLog{newSourceLog(t, 1, statemachine.RulesVersion, 100), newSourceLog(t, 1, statemachine.RulesVersion, 220)}
+	require.NoError(t, source.Store.BeginEpoch(source.Store.GetEpoch()+1, false))
+	for _, receiver := range receivers {
+		require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source.Registry, receiver.Registry))))
+		receiver.Restart(func() {}) // A running store refuses reads below the commit index that it once had.
+		require.Equal(t, hashState(t, source.Registry), hashState(t, receiver.Registry))
+		require.Equal(t, source.DigestReads(source.Registry), source.DigestReads(receiver.Registry))
+	}
+}
+
+func TestSnapshotAdoptsNoDamageThatChangesARead(t *testing.T) {
+	source := newSourceLog(t, 1, statemachine.RulesVersion, 100)
+	receivers := map[string]*registrytest.Registry{}
+	for _, name := range []string{"claims.values.0", "claims.offsets.0", "positions.values.0", "wallet-nodes.values.0"} {
+		receivers[name] = followLog(t, source)
+	}
+	source.ApplySteps(50)
+	for name, receiver := range receivers {
+		require.NoError(t, receiver.Store.Sync())
+		snapshot := writeSnapshotFor(t, source.Registry, receiver)
+		file, err := receiver.Config.FS.OpenReadWrite(path.Join(receiver.Config.Directory, "generation-1-format-5", name), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damaged"), 40)
+		require.NoError(t, errors.Join(err, file.Close()))
+		if receiver.Store.RestoreSnapshot(bytes.NewReader(snapshot)) != nil {
+			require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source.Registry, receiver))), name)
+		}
+		var state bytes.Buffer
+		if err := receiver.Store.WriteSnapshot(&state); err != nil {
+			require.ErrorContains(t, err, "corrupt", name)
+		} else {
+			require.Equal(t, writeSnapshot(t, source.Registry), state.Bytes(), name)
+		}
+	}
 }

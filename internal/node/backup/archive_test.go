@@ -113,3 +113,45 @@ func TestRestoreThatKeepsTheArchiveCopiesNoEvictedPack(t *testing.T) {
 	require.NoError(t, os.CopyFS(filepath.Join(provision.GetDataDirectory(replicaDirectory), "headers"), os.DirFS(filepath.Join("testdata", release, "data/headers"))))
 	requireFixtureContent(t, release, startCluster(t, successor))
 }
+
+func TestClusterThatOutlivesItsRestoreChangesNothingOfTheNewEpoch(t *testing.T) {
+	t.Parallel()
+	url, original := "file://"+t.TempDir(), startCluster(t, newClusterConfig(t, 1))
+	original.populateRegistry()
+	original.runAsOperator(new(bcrv1.SetArchiveResponse), "cluster", "set-archive", "--allow-eviction", url)
+	original.waitUntilArchived(url, 3)
+
+	config := startCluster(t, newClusterConfig(t, 1)).initializeSuccessor() // It supplies other addresses.
+	config.SourceDirectory = t.TempDir()
+	key, err := os.ReadFile(original.Layout.FundedKeyPath())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(provision.Layout(config.Directory).FundedKeyPath(), key, 0o600))
+	require.NoError(t, os.CopyFS(config.SourceDirectory, os.DirFS(original.config.SourceDirectory)))
+	keyPaths, err := filepath.Glob(filepath.Join(config.SourceDirectory, "attestors/*.key"))
+	require.NoError(t, err)
+	for _, path := range keyPaths {
+		require.NoError(t, os.Chmod(path, 0o600))
+	}
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, "--genesis", original.Layout.GenesisPath(), "--keep-archive", url)
+	restored := startCluster(t, config)
+	for _, cluster := range []*testCluster{original, restored, original} {
+		cluster.populateRegistry()
+	}
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		earlier := original.prepareRestore(url)
+		earlier.Point.Epoch = 1
+		report, err := backup.Restore(t.Context(), earlier)
+		require.NoError(attempt, err)
+		require.EqualValues(attempt, 9, report.GetClaimCount())
+	}, 2*time.Minute, time.Second)
+	restored.waitUntilArchived(url, 6)
+
+	expectedID := restored.getClaim(6).GetClaimId()
+	config = restored.initializeSuccessor()
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, "--genesis", original.Layout.GenesisPath(), fmt.Sprint("--epoch=", uint64(1<<40)), url)
+	successor := startCluster(t, config)
+	require.Equal(t, expectedID, successor.getClaim(6).GetClaimId())
+	var audited cliv1.AuditReport
+	successor.runAsOperator(&audited, "audit")
+	require.EqualValues(t, 6, audited.GetClaimCount())
+}
