@@ -12,6 +12,7 @@ Each test of a fix failed without it.
 | **A repeated `set-archive --allow-eviction` lost packs** if the directory was unmounted and all voters were on one host. It wrote a new marker below the mount point, so packs were verified there, and the next mount hid them. | For the current URL the marker must exist. After a permanent loss, the operator creates it, as the error says. | `TestRepeatedSetArchiveDoesNotInitializeAnUnmountedDirectory` |
 | **`restore --time` silently stopped at the start of an outage** of the archive. All entries of an outage have the time of its end, so the restore omitted writes from before that time, which the archive had. | It fails if its position is over 5 s older than the time and later entries exist, and names the commit index. So does a time at which the cluster was down. | `TestRestoreToATimeWithinAnOutageFails` |
 | **A restore silently took an earlier epoch** if it could not read the newest one's directory. The library's listing skips read errors. | A directory is listed with `os.ReadDir`. | `TestRestoreDoesNotSkipAnUnreadableEpoch` |
+| **The lag stayed low although nothing could be restored** after `epochs/` was deleted, because the writer stored its head again from memory. | A writer that finds no head stops, and the next begins with a checkpoint. A deletion that spares the head still shows only in a restore. | `TestWriterStartsAgainOnceItsEpochIsDeleted` |
 | A damaged checkpoint fails the restore, although an earlier one and the log are intact. | Open, with a workaround | `TestKnownIssueRestoreStopsAtADamagedCheckpoint` |
 
 ## What held
@@ -28,8 +29,8 @@ Each test of a fix failed without it.
 ## From reading only
 
 - After a pack has been read back, neither `cluster remove`, the eviction nor `restore --keep-archive` reads its object again. Only the scrub finds later damage, so those can discard the last intact copy.
-- A writer keeps its head in memory. If `epochs/` or a whole S3 bucket is emptied meanwhile, the lag stays low although no checkpoint exists.
 - If the newest epoch's directory is deleted, a restore takes the previous epoch without an error.
+- The first writer must get "not found" for the head. Amazon's S3 answers 403 instead to a caller that may not list, so docs/storage.md now asks for that permission too.
 
 ## Not checked
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -107,5 +108,20 @@ func TestBackupAndRestoreFailWithoutAnIntactCopyOfAnEvictedPack(t *testing.T) {
 		require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 		require.NoError(t, c.downloadBackup())
 		require.NoError(t, getError(c.restoreArchive("file://"+directory)))
+	})
+}
+
+func TestWriterStartsAgainOnceItsEpochIsDeleted(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory := t.TempDir()
+		require.NoError(t, c.allowEviction(directory))
+		c.requireArchived("file://" + directory)
+		paths, err := filepath.Glob(filepath.Join(directory, "*/epochs"))
+		require.NoError(t, err)
+		synctest.Wait() // No poll is between its read and its write of the head.
+		require.NoError(t, os.RemoveAll(paths[0]))
+		time.Sleep(2 * maxArchiveLag)
+		require.Less(t, c.getMetric(archiveLagSeries), maxArchiveLag.Seconds())
+		c.requireArchived("file://" + directory)
 	})
 }

@@ -168,7 +168,9 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 	}
 	store := epochStore{bucket, a.target.epoch, a.codec}
 	var stored head
-	if err := store.getJSON(pollCtx, headKey, &stored); err != nil && !errors.Is(err, archive.ErrNotFound) && !errors.Is(err, errDamaged) {
+	if err := store.getJSON(pollCtx, headKey, &stored); errors.Is(err, archive.ErrNotFound) {
+		a.stopUpload() // The objects that its head counts may have been deleted too, so the next writer starts with a checkpoint.
+	} else if err != nil && !errors.Is(err, errDamaged) {
 		return err
 	}
 	a.recordHead(stored)
