@@ -67,7 +67,11 @@ func CompressMembers(members []byte) []byte {
 		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[8:])))
 		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[12:])))
 		for offset, end := positionBytes, ledger.MinPackedEventSize; offset < size; offset, end = end, min(end+common.HashLength, size) {
-			c.appendField(start+offset, start+end, previousSize)
+			if previousSize > 0 && isEqualField(event[offset:end], members[start+offset-previousSize:]) {
+				c.body = append(c.body, repeatTag)
+			} else {
+				c.appendField(start+offset, start+end)
+			}
 		}
 		start, previousSize, previousHeight = start+size, size, height
 	}
@@ -84,13 +88,17 @@ func getEventSize(members []byte) int {
 	return min(ledger.MinPackedEventSize+topicCount*common.HashLength+int(dataBytes), len(members))
 }
 
-// appendField encodes members[start:end]. previousSize is the size of the previous event, or 0.
-func (c *compressor) appendField(start, end, previousSize int) {
-	field := c.members[start:end]
-	if previousSize > 0 && bytes.Equal(field, c.members[start-previousSize:end-previousSize]) {
-		c.body = append(c.body, repeatTag)
-		return
+// isEqualField reports whether other starts with field. For a whole word it is twice as fast as bytes.Equal.
+func isEqualField(field, other []byte) bool {
+	if len(field) != common.HashLength {
+		return string(field) == string(other[:len(field)])
 	}
+	return [16]byte(field[16:]) == [16]byte(other[16:]) && [16]byte(field) == [16]byte(other)
+}
+
+// appendField encodes members[start:end], which differs from the same field of the previous event.
+func (c *compressor) appendField(start, end int) {
+	field := c.members[start:end]
 	literal := trimLeadingZeros(field)
 	if len(literal) >= 8 {
 		const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
@@ -98,7 +106,7 @@ func (c *compressor) appendField(start, end, previousSize int) {
 		entry := &c.dictionary[hash>>(64-c.dictionaryBits)]
 		earlier := int(*entry)
 		*entry = uint32(start)
-		if earlier > 0 && earlier+len(field) <= start && bytes.Equal(field, c.members[earlier:earlier+len(field)]) {
+		if earlier > 0 && earlier+len(field) <= start && isEqualField(field, c.members[earlier:]) {
 			c.body = append(c.body, copyTag|byte(earlier>>16), byte(earlier>>8), byte(earlier))
 			return
 		}

@@ -44,6 +44,11 @@ func DecompressBody(body []byte) ([]byte, error) {
 		d.readField(start+positionBytes, start+ledger.MinPackedEventSize, previousSize)
 		size := getEventSize(event)
 		for offset := ledger.MinPackedEventSize; offset < size; offset += common.HashLength {
+			if offset+common.HashLength <= size && previousSize >= common.HashLength && len(d.unread) > 0 && d.unread[0] == repeatTag {
+				word := common.Hash(d.members[start+offset-previousSize:])
+				*(*common.Hash)(event[offset:]), d.unread = word, d.unread[1:]
+				continue
+			}
 			d.readField(start+offset, start+min(offset+common.HashLength, size), previousSize)
 		}
 		start, previousSize = start+size, size

@@ -120,3 +120,12 @@ func BenchmarkCompress(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*claim.MaxMembers), "ns/member")
 	b.ReportMetric(float64(len(body))/claim.MaxMembers, "bytes/member")
 }
+
+func BenchmarkDecompress(b *testing.B) {
+	body := bodycodec.CompressMembers(packTransfers(claim.MaxMembers))
+	for b.Loop() {
+		_, err := bodycodec.DecompressBody(body)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*claim.MaxMembers), "ns/member")
+}
