@@ -24,3 +24,10 @@ Why all four lags were within 0.6 s of each other is not shown. They may have sh
 ## Wrong guess
 
 The lag equals `maxOpenDelay`, so I first suspected the timeout of the feed's first response. The received bytes contradict that.
+
+## Fix
+
+A wait whose claims are all announced now ends when it is due, or else at the next summary, whether or not a worker is free. The test's watcher stays current. This has not run on separate machines.
+
+The pauses are unchanged, because a market crash needs them. So a backup's attempt at an open claim, and its reading of deferred claims, still wait 600 ms for each missed announcement.
+A wait still weighs its whole filter, although filters are shared. By calculation, this load's waits that are not yet due take up to half of `maxBackupWeight`.

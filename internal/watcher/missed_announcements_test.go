@@ -62,9 +62,6 @@ func measureBackupLag(t *testing.T, missedCount int) (lag time.Duration) {
 	return lag
 }
 
-func TestKnownIssueMissedAnnouncementsStopABackupsCounts(t *testing.T) {
-	require.Zero(t, measureBackupLag(t, 0))
-	lag := measureBackupLag(t, 30)
-	t.Logf("lag: %v", lag)
-	require.Greater(t, lag, 5*time.Second)
+func TestBackupKeepsCountingAfterMissedAnnouncements(t *testing.T) {
+	require.Zero(t, measureBackupLag(t, 30))
 }
