@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,28 +16,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
-
-// recordPowerLosses returns a file system that clones fs before one in interval of its writes, as a power loss would leave it.
-// stopRecording returns those clones.
-func recordPowerLosses(fs *vfs.MemFS, seed uint64, interval int) (_ vfs.FS, stopRecording func() []vfs.FS) {
-	var mutex sync.Mutex
-	var clones []vfs.FS
-	random, isStopped := rand.New(rand.NewPCG(seed, 0)), false
-	stopRecording = func() []vfs.FS {
-		mutex.Lock()
-		defer mutex.Unlock()
-		isStopped = true
-		return clones
-	}
-	return interceptWrites(fs, func() error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if !isStopped && random.IntN(interval) == 0 {
-			clones = append(clones, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
-		}
-		return nil
-	}), stopRecording
-}
 
 // requireIndexedClaims checks the lookup of each claim by its id, and the lists of each address, against a scan.
 func requireIndexedClaims(t *testing.T, view *registry.View) {

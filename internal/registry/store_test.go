@@ -96,7 +96,7 @@ func TestViewOutlivesARestore(t *testing.T) {
 }
 
 func TestPowerLossDuringRestoreLeavesTheOldOrTheNewState(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := &cloneableFS{MemFS: vfs.NewCrashableMem()}
 	var mutex sync.Mutex
 	var isRestoring atomic.Bool
 	var crashes []vfs.FS
