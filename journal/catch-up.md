@@ -78,5 +78,5 @@ and uses such a reply only once its own committed log contains that position. No
 In the same run, a replica that lost 54% of its time to the host stayed out of service for 64 s while it received every pack. Sending a lagging replica no packs would help it, but only the sender can decide that,
 since it may need that replica for a majority. That is not built.
 
-500 further runs of the random fault simulations passed, and reached every line of that code. With real processes on 4 busy cores, a leader that had missed 27 s at 2,500 claims a second served after 5.7 s. It was not run on
-separate machines by then.
+500 further runs of the random fault simulations passed, and reached every line of that code. With real processes on 4 busy cores, a leader that had missed 27 s at 2,500 claims a second served after 5.7 s. On
+[separate machines](whole-book-with-packs.md#third-round-e3fc18be) the copy then took 2.8 to 8.4 s, and the replica served after 5.7 to 13.8 s.

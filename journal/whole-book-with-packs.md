@@ -72,3 +72,79 @@ My script gave the report of run 5 a result file of run 4, and I had given the m
 
 The sources no longer collapsed, and a shard on a host that withheld 53% no longer set the pace. **The tail was now 42% of run 4:** three generators on slow hosts finished up to 46 s after the median. Real borrowers
 are not tied to a machine, so generators now take the book in 2,000 chunks from one counter. My test load had found none of those three: a host withholds far more from a machine that wakes often than from one that computes.
+
+## Third round: e3fc18be
+
+It adds the chunks, a [log copy from several followers](catch-up.md) and cheaper counts in a watcher that lags. Later commits of that day changed no code on this path. The cluster had 57 machines: 16 sources, 10 gateways, 15 machines of
+20 watchers, 10 generators, 5 replicas and 1 for SeaweedFS, which was configured to sync its writes. No machine was dropped. The leader was killed at 25 s, or 20 s in run 7. These are all runs on them, in order.
+After two without a limit had failed a check, I lowered the offered rate to find one that passes.
+
+| | Run 6 | Run 7 | Run 8 | Run 9 | Run 10 |
+|---|---|---|---|---|---|
+| Packs go to | Replicas | The archive (61%) | Replicas | Replicas | The archive (99%) |
+| Offered a second; borrowers | No limit; 18,000 | No limit; 23,000 | 31,500; 18,000 | 25,000; 12,000 | 31,000; 15,000 |
+| Time, less one window | 54.3 s | 55.4 s | 64.9 s | 80.9 s | 65.6 s |
+| Claims a second | 36,843 | 36,121 | 30,817 | 24,713 | 30,487 |
+| Members a second | 5.6M | 5.5M | 4.7M | 3.8M | 4.7M |
+| Wrong claims, verdicts or balances | 0 | 0 | 0 | 0 | 0 |
+| Slowest refutation (at most 2 s) | 0.70 s | 0.79 s | 0.72 s | 0.50 s | 1.01 s |
+| The killed replica serves after it answers (at most 10 s) | 9.7 s | **13.8 s** | **12.2 s** | 7.9 s | 5.7 s |
+| Longest other outage of a replica (at most 10 s) | **10.01 s** | 2.6 s | **13.6 s** | 0 | 0 |
+| Largest lag of a watcher (at most 5 s) | **15.3 s** | 2.3 s | 1.4 s | 1.2 s | 1.2 s |
+| **Counts as capacity** | No | No | No | **Yes** | **Yes** |
+| Times the limit | 2.1 | 2.6 | 2.5 | 3.1 | 3.1 |
+
+So the capacity is 24,700 claims a second with packs on every replica, against a target of 30,000, and 30,500 through the archive, against 50,000. Each is one run. Every backlog drained; the open claims took one window.
+
+### The limit
+
+The best disk and link are those measured for the baseline, on other machines of this kind.
+
+| Resource | Least work | Least time |
+|---|---|---|
+| A replica's disk, with packs | The 10.6 GB that it holds at the end, written once at 405 MB/s | **26 s**; 37 s on the slowest disk |
+| A replica's link, with packs | 8.4 GB of packs and 1.8 GB of log, at 391 MB/s | 26 s |
+| The link of the one archive machine | 8.4 GB of packs | **21 s** |
+| The leader's link | The log, to four followers | 19 s |
+| Ten gateways' links | 69 GB of proofs | 18 s |
+
+### Phases
+
+| Phase, p50; p99 in ms | Run 6 | Run 10 | Run 6: half; 90%; all of the generators had finished, s |
+|---|---|---|---|
+| Plan | 67; 342 | 21; 281 | 53.2; 53.3; 53.3 |
+| Prove | 26; 172 | 28; 340 | 53.3; 53.4; 53.4 |
+| Omission check | 64; 363 | 27; 217 | 53.4; 53.4; 53.5 |
+| Upload, verify and commit | 201; 993 | 71; 588 | 53.6; 53.6; 53.7 |
+| Sweep | 480; 1,040 | 224; 768 | 53.7; 53.7; 53.8 |
+| Refute | 183; 422 | 76; 274 | 53.6; 53.6; 53.6 |
+| Settle, beyond the window | 644; 1,629 | 618; 1,557 | 64.1; 64.3; 64.3 |
+| Verdict | 69; 531 | 23; 245 | 64.2; 64.3; 64.3 |
+
+The tail is gone: in each run the last generator sealed its last claim within 0.2 s of the median, although one in run 10 lost 55% of its time to its host.
+
+### Machines
+
+Mean share of core time in %, until 90% of the generators had sealed their last claim. *Sending* includes the kernel and the tunnel.
+
+| Role in run 6; run 10 | Computing | Sending | Disk wait | Stolen: mean (worst) | Waiting | MB/s in, out | CPU µs a claim | Target |
+|---|---|---|---|---|---|---|---|---|
+| Replicas | 33; 26 | 30; 19 | 2; 1 | 8 (15); 13 (30) | 28; 41 | 237, 59; 69, 52 | 507; 469 | 350 |
+| Sources | 19; 15 | 9; 7 | 0 | 12 (43); 8 (25) | 60; 69 | 15, 91; 11, 74 | 814; 743 | 300 |
+| Gateways | 17; 15 | 14; 12 | 0 | 16 (48); 14 (45) | 53; 59 | 131, 115; 108, 46 | 460; 469 | 200 |
+| Watchers | 24; 19 | 6; 5 | 0 | 10 (23); 12 (49) | 60; 64 | 24, 1; 20, 1 | 880; 854 | 120 |
+| Generators | 27; 22 | 18; 13 | 0 | 6 (15); 11 (55) | 48; 54 | 136, 157; 113, 130 | 715; 700 | 150 |
+| SeaweedFS, run 10 | 49 in all | | 0 | 26 | 25 | 172, 2 | About 130 | |
+
+### What stands in the way
+
+The other roles wait for the replicas: between the dips, runs 6 to 8 sealed 40,000 to 60,000 claims a second.
+
+1. **The return of the killed leader.** It has missed about 13 s, and the leader throttles claims to 10,000 to 20,000 a second until it has caught up: for 7.5, 14.0 and 12.7 s in runs 6 to 8. Its log copy took 5.6, 7.9 and 8.4 s,
+   and the rest of its apply 4.0, 5.8 and 3.8 s. In run 8 it then fell behind again, when the waiting borrowers raised the rate to 50,000 or more. It was also fetching its missed packs then; I did not separate the two causes.
+2. **Replicas that receive packs have no slack.** In run 6 each received 237 MB/s and wrote 293, which is about what the slower links and disks can do, and the four that stayed up were 23 to 27% idle. A replica that lags still receives every pack.
+3. **Apply takes 12 to 15 µs a claim** on those busy machines, against 5 in its benchmark, so a replica can catch up at no more than twice the rate of run 6.
+4. **One archive machine.** In run 7 it was 21% idle, 39% of the pack bytes went to the replicas instead, and the archive's writer sent those on. The archive route needs a larger store before its limit can be found.
+5. **A watcher that misses announcements** [stops counting](bug-missed-announcements-stop-a-backups-counts.md). That failed run 6. A fix is in the history as 4a6f6c2f, and has not run at scale.
+
+Before run 10, `bcr cluster set-archive` succeeded only after two minutes of repetitions against the new SeaweedFS server. I did not keep its errors.
