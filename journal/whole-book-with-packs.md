@@ -75,7 +75,7 @@ are not tied to a machine, so generators now take the book in 2,000 chunks from 
 
 ## Third round: e3fc18be
 
-It adds the chunks, a [log copy from several followers](catch-up.md) and cheaper counts in a watcher that lags. Later commits of that day changed no code on this path. The cluster had 57 machines: 16 sources, 10 gateways, 15 machines of
+It adds the chunks, a [log copy from several followers](catch-up.md) and cheaper counts in a watcher that lags. The cluster had 57 machines: 16 sources, 10 gateways, 15 machines of
 20 watchers, 10 generators, 5 replicas and 1 for SeaweedFS, which was configured to sync its writes. No machine was dropped. The leader was killed at 25 s, or 20 s in run 7. These are all runs on them, in order.
 After two without a limit had failed a check, I lowered the offered rate to find one that passes.
 
