@@ -3,13 +3,13 @@
 Each file records one design decision: the problem, every option with its numbers, what failed, and the choice. It describes the code of its day, and [docs/](../docs) describes today's.
 Within a row, a later entry builds on an earlier one or replaces it. The files `bug-*.md` record one bug each, and are not listed.
 
-For today's design, start with [the whole book](whole-book-on-separate-machines.md), [apply](apply-without-disk-reads.md), [packs](packs.md) and [source shards](source-shards.md).
+For today's design, start with [the whole book](whole-book-with-packs.md), [apply](apply-without-disk-reads.md), [packs](packs.md) and [source shards](source-shards.md).
 
 | Subject | Entries |
 |---|---|
 | **Measurements** | |
 | The main job | [Baseline](baseline.md), [method](measuring-the-main-job.md), [capacity](capacity.md), [load generator](load-generator.md), [scaling by 100](scaling.md) |
-| The whole book | [Workload](full-book-workload.md), [on separate machines](whole-book-on-separate-machines.md), [with packs](whole-book-with-packs.md) |
+| The whole book | [Workload](full-book-workload.md), [on separate machines](whole-book-on-separate-machines.md), [with packs](whole-book-with-packs.md), [on one machine](whole-book-on-one-machine.md) |
 | Earlier releases | [v0.2.0](figures-v0.2.0.md), [cost of the bug fixes](cost-of-the-fixes.md), [v0.5.0](figures-v0.5.0.md) |
 | **Claims** | |
 | Protocol | [Challenge game and absence proof](challenge-game.md), [hashing](hashing.md), [head confirmation](head-confirmation.md) |
