@@ -24,6 +24,8 @@ const (
 	maxBackupPause = 600 * time.Millisecond
 	// A watcher has one rank for rankedSequenceCount consecutive claims, so that their refutations share its requests.
 	rankedSequenceCount = 32
+	// maxClaimsPerWait false claims of one message share a backupWait, and the rank of the first.
+	maxClaimsPerWait = 32
 	// maxQueueOffset exceeds the time that a saturated watcher takes to refute a claim and see that in the feed.
 	maxQueueOffset = 500 * time.Millisecond
 )

@@ -87,6 +87,9 @@ func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage)
 			c.completeTask(completed.task, completed.outcome)
 		case <-delayTimer.C:
 		case <-summaryTicks:
+			for _, entry := range slices.Clone(c.queues[backupWait]) {
+				c.endAnnouncedWait(entry.task)
+			}
 			c.pruneAnnouncements()
 			c.sweeper.summary.Store(new(c.getSummary()))
 		case <-ctx.Done():
@@ -212,15 +215,10 @@ func (c *coordinator) scheduleDisputes(disputes []sealedClaim, isSettledWork boo
 			backupClaims = append(backupClaims, *disputed)
 		}
 	}
-	for len(backupClaims) > 0 {
-		length, firstSequence := 1, backupClaims[0].Sequence
-		for length < len(backupClaims) && backupClaims[length].Sequence/rankedSequenceCount == firstSequence/rankedSequenceCount {
-			length++
-		}
-		waiting := c.sweeper.newTask(backupWait, nil, backupClaims[:length])
-		waiting.startTime = time.Now().Add(c.pacer.getDelay(firstSequence) / time.Duration(c.pacer.concurrency))
+	for waitingClaims := range slices.Chunk(backupClaims, maxClaimsPerWait) {
+		waiting := c.sweeper.newTask(backupWait, nil, waitingClaims)
+		waiting.startTime = time.Now().Add(c.pacer.getDelay(waiting.firstSequence) / time.Duration(c.pacer.concurrency))
 		c.scheduleTask(waiting)
-		backupClaims = backupClaims[length:]
 	}
 }
 
@@ -243,6 +241,21 @@ func (c *coordinator) endBackupWaits() {
 			}
 		}
 	}
+}
+
+// endAnnouncedWait ends a wait if the feed has announced the refutation of all its claims. Such a wait needs no worker, and behind a
+// paused refutation its weight would count toward maxBackupWeight. See journal/bug-missed-announcements-stop-a-backups-counts.md.
+func (c *coordinator) endAnnouncedWait(waiting *task) (hasEnded bool) {
+	for i := range waiting.claims {
+		if !c.announced.isRefuted(waiting.claims[i].Sequence) {
+			return false
+		}
+	}
+	c.removeTask(waiting)
+	for i := range waiting.claims {
+		c.scheduleEvidence(waiting.claims[i], statusRefuted)
+	}
+	return true
 }
 
 // scheduleEvidence schedules whatever work is left on a disputed claim that has been settled with status.
@@ -321,7 +334,9 @@ func (c *coordinator) startTasks(ctx context.Context) {
 	for len(c.delayed) > 0 && time.Until(c.delayed[0].task.startTime) <= 0 {
 		due := c.delayed.popTask()
 		due.startTime = time.Time{}
-		c.enqueueTask(due)
+		if due.kind != backupWait || !c.endAnnouncedWait(due) {
+			c.enqueueTask(due)
+		}
 	}
 	c.endBackupWaits()
 	if !c.deferred.isEmpty() && c.settledWeight < maxSettledWeight/2 && !c.hasTask(c.deferredRead) {

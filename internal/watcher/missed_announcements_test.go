@@ -26,11 +26,11 @@ func getCheckedCount(t *testing.T, metrics prometheus.Gatherer) int {
 	return 0
 }
 
-// measureBackupLag returns how far a backup's counts are behind the seals after 12 s of load. The filter and the rate of
-// waits are about those of the whole book. Other watchers refute every false claim, and the feed announces that after sealInterval,
+// measureBackupLag returns how far a backup's counts are behind the seals after intervalCount intervals of load. The filter
+// is about that of the whole book. Other watchers refute every false claim, and the feed announces that after sealInterval,
 // except for the first missedCount claims.
-func measureBackupLag(t *testing.T, missedCount int) (lag time.Duration) {
-	const sealInterval, intervalCount, claimsPerInterval, claimsPerFalseClaim = 100 * time.Millisecond, 120, 1792, 32
+func measureBackupLag(t *testing.T, missedCount, intervalCount, claimsPerInterval int) (lag time.Duration) {
+	const sealInterval, claimsPerFalseClaim = 100 * time.Millisecond, 32
 	runWithFixture(t, func(f *fixture) {
 		builtin, err := policy.GetBuiltin(policy.NeverLiquidated)
 		require.NoError(f, err)
@@ -57,14 +57,15 @@ func measureBackupLag(t *testing.T, missedCount int) (lag time.Duration) {
 			f.registry.mutex.Unlock()
 		}
 		uncountedCount := missedCount + intervalCount*claimsPerInterval - getCheckedCount(f.T, metrics)
-		lag = sealInterval * time.Duration(uncountedCount) / claimsPerInterval
+		lag = sealInterval * time.Duration(uncountedCount) / time.Duration(claimsPerInterval)
 	})
 	return lag
 }
 
-func TestKnownIssueMissedAnnouncementsStopABackupsCounts(t *testing.T) {
-	require.Zero(t, measureBackupLag(t, 0))
-	lag := measureBackupLag(t, 30)
-	t.Logf("lag: %v", lag)
-	require.Greater(t, lag, 5*time.Second)
+func TestBackupKeepsCountingAfterMissedAnnouncements(t *testing.T) {
+	require.Zero(t, measureBackupLag(t, 30, 120, 1792))
+}
+
+func TestWaitsOf60000ClaimsASecondDeferNoCount(t *testing.T) {
+	require.Zero(t, measureBackupLag(t, 30, 30, 6016))
 }

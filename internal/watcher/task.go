@@ -19,7 +19,7 @@ const (
 	backupCount
 	// repeatedCount is for open claims that an earlier count could not check.
 	repeatedCount
-	// backupWait holds the false claims of one rank while the watcher leaves them to others, who usually refute them all.
+	// backupWait holds false claims while the watcher leaves them to others, who usually refute them all.
 	backupWait
 	assignedRefutation
 	backupRefutation

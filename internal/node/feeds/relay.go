@@ -178,7 +178,9 @@ func (r *Relay) forwardBacklog(
 		if !isUsable() || time.Since(reached.publishTime) > maxSubscriberLag/4 {
 			reached = feed.latest.Load()
 		}
-		if nextSequence = registry.Sequence(response.GetNextSequence()); isUsable() && nextSequence >= reached.firstSequence {
+		// Refutations can follow the last seal, so an equal sequence does not show that the subscriber has every earlier announcement.
+		nextSequence = registry.Sequence(response.GetNextSequence())
+		if isUsable() && nextSequence >= reached.firstSequence && response.GetCommitIndex() >= uint64(reached.commitIndex) {
 			return errJoined
 		}
 		return nil

@@ -70,6 +70,24 @@ func (f *sweepFeed) readPage(view *registry.View, firstSequence, endSequence reg
 	return page, err
 }
 
+// readMissedAnnouncements returns the refutations between the seal of nextSequence and the one before it, or nil without the latter.
+// A subscriber that resumes there may lack them, and no page lists them. They are many after an election, since refutations commit first.
+func readMissedAnnouncements(view *registry.View, nextSequence registry.Sequence) (*sweepBatch, error) {
+	if nextSequence <= 1 || nextSequence-1 > view.LastSequence() {
+		return nil, nil
+	}
+	seals, err := view.AppendSweepRecords(nil, nextSequence-1, 2)
+	if err != nil || len(seals) == 0 {
+		return nil, err
+	}
+	after, through := registry.CommitIndex(seals[0].CommitIndex), view.CommitIndex()
+	if len(seals) > 1 {
+		through = registry.CommitIndex(seals[1].CommitIndex)
+	}
+	missed := new(sweepBatch)
+	return missed, missed.readOmissions(view, after, min(through, after+refutationLookahead))
+}
+
 func (b *sweepBatch) estimateSize() int {
 	size := 256 + cap(b.records) + cap(b.storedOmissions) + 8*cap(b.refutedSequences)
 	for _, filter := range b.filters {

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -90,6 +92,24 @@ func TestSharedPageNamesALaterUnfreeze(t *testing.T) {
 	f.catchUp(1, func(response *bcrv1.StreamSweepResponse) {
 		require.Equal(t, f.state.View().UnfreezeEpoch(), response.GetUnfreezeEpoch())
 	})
+}
+
+func TestResumedStreamAnnouncesTheRefutationsBeforeItsFirstSeal(t *testing.T) {
+	f := newBacklogFixture(t, 1)
+	f.state.AddBlocks(1, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
+	omitted := ledger.Position{Height: 10}
+	require.Nil(t, f.state.Refute(f.state.Seal(f.state.NewClaim(0, 10), omitted), omitted).Err)
+	for range 2 { // The first subscriber resumes after the last seal, and the second one before it.
+		f.waitForBatch(func(batch *sweepBatch) bool {
+			return batch.commitIndex == f.state.View().CommitIndex() && len(batch.refutedSequences) == 0
+		})
+		var refutedSequences []uint64
+		f.catchUp(3, func(response *bcrv1.StreamSweepResponse) {
+			refutedSequences = append(refutedSequences, response.GetRefutedSequences()...)
+		})
+		require.Equal(t, []uint64{2}, refutedSequences)
+		f.state.Seal(f.state.NewClaim(0, 9))
+	}
 }
 
 // BenchmarkCatchUp has 60 subscribers, the watchers of a failed replica, read a backlog of 100,000 claims, and decode it.

@@ -24,6 +24,8 @@ type sweepSubscriber struct {
 	// sentFilters has the ids of the filters that the subscriber must remember, and sentWeight their weight.
 	sentFilters map[uint64]bool
 	sentWeight  int
+	// missed is nil, or has the announcements that the next message begins with.
+	missed *sweepBatch
 	// records is the buffer of a message's records.
 	records []byte
 }
@@ -39,18 +41,25 @@ func (f *Feeds) StreamSweep(
 	if err := f.checkStream(ctx); err != nil {
 		return err
 	}
-	firstSequence, err := readState(ctx, f, func(view *registry.View) (registry.Sequence, error) { return getFirstSequence(view, request) })
-	if err != nil {
-		return err
-	}
 	feed := f.fullFeed
 	if request.GetSeriesOnly() {
 		feed = f.seriesFeed
 	}
-	subscriber := newSweepSubscriber(feed, firstSequence, send)
+	batch := feed.latest.Load() // It precedes the view, so no announcement lies between the two.
+	subscriber, err := readState(ctx, f, func(view *registry.View) (*sweepSubscriber, error) {
+		firstSequence, err := getFirstSequence(view, request)
+		started := newSweepSubscriber(feed, firstSequence, send)
+		if err == nil && !feed.isSeries {
+			started.missed, err = readMissedAnnouncements(view, registry.Sequence(request.GetFromSequence()))
+		}
+		return started, err
+	})
+	if err != nil {
+		return err
+	}
 	feed.subscriberCount.Add(1)
 	defer feed.subscriberCount.Add(-1)
-	for batch := feed.latest.Load(); ; {
+	for {
 		if err := f.checkStream(ctx); err != nil {
 			return err
 		}
@@ -121,6 +130,9 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	}
 	weightLimit := s.sentWeight + maxMessageFilterWeight
 	s.records = s.records[:0]
+	if s.missed != nil {
+		response.RefutedSequences, response.StoredOmissions, s.missed = s.missed.refutedSequences, s.missed.storedOmissions, nil
+	}
 	for last = first; ; last = last.next {
 		response.RefutedSequences = append(response.RefutedSequences, last.refutedSequences...)
 		response.StoredOmissions = append(response.StoredOmissions, last.storedOmissions...)
