@@ -80,3 +80,8 @@ since it may need that replica for a majority. That is not built.
 
 500 further runs of the random fault simulations passed, and reached every line of that code. With real processes on 4 busy cores, a leader that had missed 27 s at 2,500 claims a second served after 5.7 s. On
 [separate machines](whole-book-with-packs.md#third-round-e3fc18be) the copy then took 2.8 to 8.4 s, and the replica served after 5.7 to 13.8 s.
+
+## The return at 40,000 claims a second and more
+
+**Question.** What limits the apply of a replica that returns under the whole book, and how much do its packs cost it? Four cores cannot offer that load, and have no links.
+The smallest cluster that can has 5 replicas, 8 sources, 7 gateways, 7 generators and 3 machines with 12 watchers in all.

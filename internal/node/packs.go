@@ -50,6 +50,7 @@ func (n *node) newArchiver() *logarchive.Archiver {
 type packHost struct{ node *node }
 
 func (h packHost) WaitForLog(ctx context.Context) error { return h.node.replica.WaitForLog(ctx) }
+func (h packHost) IsCopyingLog() bool                   { return h.node.replica.GetStatus().CopyingLog }
 func (h packHost) GetVoters() []uint64                  { return h.node.replica.GetStatus().Membership.GetVoters() }
 func (h packHost) IsRecovering() bool                   { return h.node.replica.GetStatus().IsRecovering() }
 func (h packHost) CheckLog() error                      { return h.node.replica.GetStatus().CheckLog() }

@@ -133,8 +133,7 @@ func (s *Service) handleComplete(ctx context.Context, callerID uint64, encoded [
 // completeLocally takes the callerID 0 for this replica's start.
 func (s *Service) completeLocally(ctx context.Context, callerID uint64, request packcore.Completion) error {
 	_, err := s.callCore(ctx, func(done func([]byte, error)) func() {
-		s.core.RequestCompletion(callerID, request, func(err error) { done(nil, err) })
-		return nil
+		return s.core.RequestCompletion(callerID, request, func(err error) { done(nil, err) })
 	})
 	return err
 }

@@ -39,6 +39,8 @@ var errClosed = apierror.New(apierror.Unavailable, "the replica is shutting down
 type Host interface {
 	// WaitForLog blocks while the Raft log needs the link. It fails if that log is blocked.
 	WaitForLog(context.Context) error
+	// IsCopyingLog reports whether WaitForLog would block.
+	IsCopyingLog() bool
 	GetVoters() []uint64
 	// CheckGateway fails if the gateway is revoked.
 	CheckGateway(gatewayID uint64) error
@@ -91,13 +93,13 @@ func NewService(config Config) *Service {
 	})
 	for priority, method := range putMethods {
 		config.Transport.HandleMemberCall(method, func(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
-			return nil, s.putPack(ctx, packstore.Priority(priority), request)
+			return s.putPack(ctx, packstore.Priority(priority), request)
 		})
 		config.Transport.HandleGatewayCall(method, func(ctx context.Context, gatewayID uint64, request []byte) ([]byte, error) {
 			if err := config.Host.CheckGateway(gatewayID); err != nil {
 				return nil, err
 			}
-			return nil, s.putPack(ctx, packstore.Priority(priority), request)
+			return s.putPack(ctx, packstore.Priority(priority), request)
 		})
 	}
 	config.Transport.HandleReadCall(methodGet, s.handleGet)
@@ -167,12 +169,16 @@ func (s *Service) callCore(ctx context.Context, start func(done func([]byte, err
 	}
 }
 
-func (s *Service) putPack(ctx context.Context, priority packstore.Priority, request []byte) error {
+// putPack returns a response of one byte if the replica needs its link and disk for the log. See packcore.Deferrals.
+func (s *Service) putPack(ctx context.Context, priority packstore.Priority, request []byte) (response []byte, _ error) {
 	_, err := s.callCore(ctx, func(done func([]byte, error)) func() {
 		s.core.HandlePut(priority, request, func(err error) { done(nil, err) })
 		return nil
 	})
-	return err
+	if s.config.Host.IsCopyingLog() {
+		response = []byte{1}
+	}
+	return response, err
 }
 
 func (s *Service) handleGet(ctx context.Context, _ uint64, request []byte) ([]byte, error) {

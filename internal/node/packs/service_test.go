@@ -105,6 +105,7 @@ func (r *testReplica) WaitForLog(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func (r *testReplica) IsCopyingLog() bool      { return r.isCopyingLog.Load() }
 func (r *testReplica) GetVoters() []uint64     { return r.cluster.voters }
 func (*testReplica) CheckGateway(uint64) error { return nil }
 func (*testReplica) IsRecovering() bool        { return false }
@@ -203,6 +204,24 @@ func TestPackNeedsAReachableMajority(t *testing.T) {
 	require.NoError(t, c.replicatePack())
 	require.NoError(t, c.replicas[3].config.Transport.Close())
 	require.Equal(t, apierror.NoQuorum, apierror.ReasonOf(c.replicatePack()))
+}
+
+func TestReplicaThatCopiesTheLogGetsOnlyThePacksThatNeedIt(t *testing.T) {
+	c := newCluster(t)
+	behind := c.replicas[3]
+	behind.isCopyingLog.Store(true)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.NoError(t, c.replicatePack())
+		w := c.replicas[1].writer
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		assert.Equal(t, []bool{false, true}, []bool{w.deferrals[2] > 0, w.deferrals[3] > 0})
+	}, waitTimeout, time.Millisecond)
+	c.replicas[2].isDiskFull.Store(true)
+	body, err := c.sealPack(1, packcore.Placement{VoterIDs: allVoters}, packstore.PriorityClaim)
+	require.NoError(t, err)
+	_, err = behind.ReadLocalBody(body)
+	require.NoError(t, err)
 }
 
 // pausableConnection withholds what it has read while isPaused is set.

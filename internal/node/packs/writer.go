@@ -45,8 +45,9 @@ type Writer struct {
 	packCounts, packBytes *prometheus.CounterVec
 	archiveFailures       prometheus.Counter
 
-	mutex  sync.Mutex
-	router packcore.Router
+	mutex     sync.Mutex
+	router    packcore.Router
+	deferrals packcore.Deferrals
 }
 
 // NewWriter returns a Writer.
@@ -55,7 +56,7 @@ func NewWriter(config WriterConfig) *Writer {
 	startTime := time.Now()
 	factory, labels := promauto.With(config.Metrics), []string{"route"}
 	w := &Writer{
-		config: config, getTime: func() time.Duration { return time.Since(startTime) },
+		config: config, deferrals: packcore.Deferrals{}, getTime: func() time.Duration { return time.Since(startTime) },
 		packCounts: factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_total", Help: "Packs that this process made durable."}, labels),
 		packBytes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "bcr_packs_written_bytes_total", Help: "Size of those packs."}, labels),
 		archiveFailures: factory.NewCounter(prometheus.CounterOpts{
@@ -132,14 +133,25 @@ func (w *Writer) storeInArchive(ctx context.Context, placement packcore.Placemen
 
 // storeOnReplicas ends once no majority is responsive. Raft does not notice that in a partial partition.
 func (w *Writer) storeOnReplicas(ctx context.Context, placement packcore.Placement, priority packstore.Priority, replication *packcore.Replication) error {
-	puts := replication.ListPuts(priority, w.isResponsive)
-	results := make(chan error, len(puts))
-	for _, put := range puts {
-		go func() { results <- w.sendPut(put, replication.GetRequest()) }()
-	}
+	w.mutex.Lock()
+	delivery := w.deferrals.StartDelivery(w.getTime(), replication.ListPuts(priority, w.isResponsive), w.isResponsive)
+	w.mutex.Unlock()
+	results := make(chan error, len(placement.VoterIDs))
 	checks := time.NewTicker(packcore.TimerInterval)
 	defer checks.Stop()
 	for {
+		w.mutex.Lock()
+		puts := delivery.TakeDuePuts(w.getTime())
+		w.mutex.Unlock()
+		for _, put := range puts {
+			go func() {
+				response, err := w.sendPut(put, replication.GetRequest())
+				w.mutex.Lock()
+				defer w.mutex.Unlock()
+				delivery.RecordResponse(w.getTime(), put.ReplicaID, len(response) > 0, err)
+				results <- err
+			}()
+		}
 		select {
 		case result := <-results:
 			if isDone, refusal := replication.RecordResult(result); isDone {
@@ -157,19 +169,19 @@ func (w *Writer) storeOnReplicas(ctx context.Context, placement packcore.Placeme
 }
 
 // sendPut outlives the write of its pack, which saves a slower voter a fetch.
-func (w *Writer) sendPut(put packcore.Put, request []byte) (err error) {
+func (w *Writer) sendPut(put packcore.Put, request []byte) (response []byte, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), putTimeout)
 	defer cancel()
 	switch {
 	case w.isLocal(put.ReplicaID):
-		err = w.config.Local.putPack(ctx, put.Priority, request)
+		response, err = w.config.Local.putPack(ctx, put.Priority, request)
 	case put.Priority == packstore.PrioritySeries: // It must not queue behind the other packs.
-		_, err = w.config.Transport.Call(ctx, put.ReplicaID, lanes.Forward, putMethods[put.Priority], request)
+		response, err = w.config.Transport.Call(ctx, put.ReplicaID, lanes.Forward, putMethods[put.Priority], request)
 	default:
-		_, err = w.config.Transport.Call(ctx, put.ReplicaID, lanes.Body, putMethods[put.Priority], request)
+		response, err = w.config.Transport.Call(ctx, put.ReplicaID, lanes.Body, putMethods[put.Priority], request)
 	}
 	if err != nil && ctx.Err() != nil {
-		return apierror.New(apierror.Overloaded, "replica %d did not store the pack within %v", put.ReplicaID, putTimeout)
+		return nil, apierror.New(apierror.Overloaded, "replica %d did not store the pack within %v", put.ReplicaID, putTimeout)
 	}
-	return err
+	return response, err
 }

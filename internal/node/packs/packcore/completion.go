@@ -31,7 +31,7 @@ type pendingCompletion struct {
 	Completion
 	// packCount is that of the state when the request arrived. A load may outrun the reads, so a verification ends there.
 	packCount registry.PackNumber
-	// finish is nil once it has been called.
+	// finish is nil once it has been called, or the request was cancelled.
 	finish func(error)
 }
 
@@ -53,8 +53,8 @@ type obstacle struct {
 }
 
 // RequestCompletion calls done with nil once request is met, or with the first failure. The caller then repeats it. callerID is 0 for
-// this replica's start.
-func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(error)) {
+// this replica's start. After cancel, done is not called, and the missing packs are copied at the pace of the background.
+func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(error)) (cancel func()) {
 	progress, err := c.config.State.GetProgress()
 	if callerID == 0 {
 		c.startPackCount = progress.PackCount
@@ -82,6 +82,7 @@ func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(
 	default:
 		c.copier.addCompletion(pending)
 	}
+	return func() { pending.finish = nil }
 }
 
 func (c *Core) describeLag(cause error) error {

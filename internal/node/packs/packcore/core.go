@@ -104,10 +104,12 @@ type Core struct {
 	jobs jobSet
 	// pendingPuts counts the writes in progress of each pack, which makes a fetch of it redundant.
 	pendingPuts map[common.Hash]int
-	peers       peerSet
-	copier      copier
-	verifier    verifier
-	upkeep      upkeep
+	// recentPutBytes is about the size of the new packs of the last roundInterval.
+	recentPutBytes uint64
+	peers          peerSet
+	copier         copier
+	verifier       verifier
+	upkeep         upkeep
 	// obstacles has the last failure of RequestCompletion for each caller.
 	obstacles map[uint64]obstacle
 	// startPackCount is that of the state at the last completion of the replica's start.
@@ -129,6 +131,7 @@ func New(config Config) *Core {
 
 // HandleTimer starts the periodic work, and ends the completions that wait for a hung disk.
 func (c *Core) HandleTimer() {
+	c.recentPutBytes -= c.recentPutBytes / uint64(roundInterval/TimerInterval)
 	if c.jobs.detectHang(); c.jobs.hangErr != nil {
 		c.verifier.failCompletions(c.jobs.hangErr)
 		c.copier.failCompletions(c.jobs.hangErr)
@@ -160,6 +163,7 @@ func (c *Core) HandlePut(priority packstore.Priority, request []byte, done func(
 		return
 	}
 	c.pendingPuts[record.Name]++
+	c.recentPutBytes += uint64(len(record.Content))
 	c.jobs.startJob(func() error {
 		if actual := packcodec.ComputeName(record.Content); actual != record.Name {
 			return apierror.New(apierror.Unavailable, "the pack has hash %s, expected %s", actual, record.Name)

@@ -107,7 +107,7 @@ func (r *Replication) GetReference() *registry.PackReference {
 	}
 }
 
-// ListPuts returns one Put for each voter, which saves each of them a fetch from a peer. While the followers have a majority and
+// ListPuts returns one Put for each voter, which saves each of them a fetch from a peer; see Delivery. While the followers have a majority and
 // one to spare, the leader's copy has a lower priority, so that its disk is free for the log. That copy still counts.
 func (r *Replication) ListPuts(priority packstore.Priority, isResponsive func(replicaID uint64) bool) (puts []Put) {
 	followerCount := 0

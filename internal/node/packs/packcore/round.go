@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
-// A round has at most maxFetchCount fetches, and starts no further one beyond maxFetchBytes.
-const maxFetchCount, maxFetchBytes = 32, 8 << 20
+const (
+	// A round has at most maxFetchCount fetches, and starts no further one beyond maxFetchBytes.
+	maxFetchCount, maxFetchBytes = 32, 8 << 20
+	// halvingPutBytes of new packs in one roundInterval halve maxFetchBytes for a round that no completion waits for.
+	halvingPutBytes = 4 << 20
+)
 
 // ErrNoSpace means that a missing pack would use the disk reserve.
 var ErrNoSpace = errors.New("no disk space for a missing pack")
@@ -32,6 +37,11 @@ type round struct {
 	// err is the failure of the pack with failedNumber, the lowest that has failed.
 	err          error
 	failedNumber registry.PackNumber
+}
+
+// isAwaited reports whether a completion waits for the result of the round.
+func (r *round) isAwaited() bool {
+	return slices.ContainsFunc(r.completions, func(pending *pendingCompletion) bool { return pending.finish != nil })
 }
 
 // indexSegments checks the files only before the first segment, because on a full disk each check opens the index anew.
@@ -108,10 +118,15 @@ func (r *round) startFetches() {
 }
 
 func (r *round) continueFetches() {
-	if len(r.completions) == 0 && len(r.queue) > 0 && (len(r.copier.completions) > 0 || r.core.environment.Now() >= r.roundTime) {
-		r.queue = nil
+	windowBytes := uint64(maxFetchBytes)
+	if !r.isAwaited() {
+		if len(r.copier.completions) > 0 || r.core.environment.Now() >= r.roundTime {
+			r.queue = nil
+		}
+		// New packs and their log come first. A small window of fetches slows down by itself once the link or the disk has a queue.
+		windowBytes /= 1 + r.core.recentPutBytes/halvingPutBytes
 	}
-	for len(r.queue) > 0 && r.fetchCount < maxFetchCount && r.fetchBytes < maxFetchBytes {
+	for len(r.queue) > 0 && r.fetchCount < maxFetchCount && r.fetchBytes < windowBytes {
 		pack := r.queue[0]
 		r.queue, r.fetchCount, r.fetchBytes = r.queue[1:], r.fetchCount+1, r.fetchBytes+pack.getSize()
 		r.copyPack(pack, func(err error) {
@@ -124,7 +139,7 @@ func (r *round) continueFetches() {
 		return
 	}
 	r.removeStored()
-	if r.err == nil && len(r.completions) > 0 && r.scannedNumber < r.target.PackCount {
+	if r.err == nil && r.isAwaited() && r.scannedNumber < r.target.PackCount {
 		r.continueScan(nil)
 		return
 	}
