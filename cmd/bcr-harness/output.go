@@ -51,6 +51,11 @@ func printReport(output io.Writer, report *harness.Report) {
 	printLatency(output, "no-quorum refusal", report.NoQuorumRefusalLatency)
 	printLatency(output, "no-quorum wait", report.NoQuorumWait)
 	printLatency(output, "overload refusal", report.OverloadRefusalLatency)
+	if surge := report.Surge; surge != nil {
+		fmt.Fprintf(output, "surge\t%.0f claims sent and %.0f sealed a second, clock at %.1f%%, %d failed verdict attempts, recovered after %.0f ms\n",
+			surge.SentPerSecond, surge.SealedPerSecond, 100*surge.ClockRate, surge.FailedVerdictCount, surge.RecoveryMs)
+		printLatency(output, "verdict in the surge", surge.VerdictLatency)
+	}
 	if book := report.Book; book != nil {
 		printLatency(output, "liquidation", book.LiquidationLatency)
 		fmt.Fprintf(output, "book\t%.2f series claims for a checkpoint, %.2f%% CLEAN on never-liquidated wallets\n", book.SeriesClaimsPerCheckpoint, 100*book.CleanShare)

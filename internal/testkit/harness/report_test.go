@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
@@ -48,4 +49,18 @@ func TestSettledRateIgnoresABacklogThatDrainsAfterTheLoad(t *testing.T) {
 
 func TestSettledRateOfALoadShorterThanItsWindowCountsEverySettlement(t *testing.T) {
 	require.Equal(t, 0.5, measureSettledRate([]time.Duration{10 * time.Second, 14 * time.Second}, 10*time.Second, time.Second))
+}
+
+func TestSurgeEndsWithTheLastRefusedOrSlowSeal(t *testing.T) {
+	buildWrite := func(target int, start, end time.Duration, reason apierror.Reason) history.Write {
+		return history.Write{Target: target, Call: history.Call{Interval: history.Interval{Start: start, End: end}, Scheduled: start, Reason: reason}}
+	}
+	writes := []history.Write{
+		buildWrite(0, 0, time.Second, 0), buildWrite(1, time.Second, 3*time.Second, 0), buildWrite(2, 9*time.Second, 9*time.Second, 0),
+		buildWrite(3, 4*time.Second, 4*time.Second, apierror.Overloaded),
+	}
+	for writeCount, expectedMs := range map[int]float64{3: 1000, 4: 2000} {
+		actual := newSurgeReport(&checker.Analysis{History: &history.History{SealWrites: writes[:writeCount]}}, 2*time.Second)
+		require.Equal(t, &SurgeReport{SentPerSecond: 1, SealedPerSecond: 0.5, RecoveryMs: expectedMs}, actual)
+	}
 }

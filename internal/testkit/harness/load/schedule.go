@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 )
 
 // A schedule has at most inFlightSpan of its requests in flight, within the two worker counts. That bounds the
@@ -18,11 +19,12 @@ const (
 	maxWorkerCount = 4096
 )
 
-// Schedule is an open-loop schedule: request i is due i/Rate seconds after Start, whatever happened to the others.
+// Schedule is an open-loop schedule: request i is due i/Rate seconds after Start, or earlier by Surge, whatever happened to the others.
 type Schedule struct {
 	Start        time.Time
 	Rate         float64
 	RequestCount int
+	Surge        workload.Surge
 	// MaxInFlight replaces maxWorkerCount, unless it is 0.
 	MaxInFlight int
 }
@@ -30,7 +32,9 @@ type Schedule struct {
 // Run calls send for each request at its scheduled time, which it passes relative to Start. It returns when all
 // calls have returned, and starts no call after ctx ends.
 func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
-	getScheduledTime := func(index int) time.Duration { return time.Duration(float64(index) / s.Rate * float64(time.Second)) }
+	getScheduledTime := func(index int) time.Duration {
+		return s.Surge.FromSteadyTime(time.Duration(float64(index) / s.Rate * float64(time.Second)))
+	}
 	workers := workerPool{
 		send:    func(index int) { send(index, getScheduledTime(index)) },
 		indexes: make(chan int),

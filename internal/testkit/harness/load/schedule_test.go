@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/workload"
 )
 
 // recordLateness runs a schedule whose requests each take a minute, and returns how late each one was sent.
@@ -27,4 +29,14 @@ func TestSlowResponsesDoNotDelayLaterRequests(t *testing.T) {
 
 func TestRequestPastTheConcurrencyLimitKeepsItsScheduledTime(t *testing.T) {
 	require.Equal(t, time.Minute-maxWorkerCount*time.Millisecond, recordLateness(t, maxWorkerCount+1)[maxWorkerCount])
+}
+
+func TestSurgeMultipliesTheRateOnlyForItsDuration(t *testing.T) {
+	times := make([]time.Duration, 6)
+	synctest.Test(t, func(t *testing.T) {
+		surge := workload.Surge{Duration: workload.Duration{Duration: time.Second}, Factor: 4}
+		schedule := Schedule{Start: time.Now(), Rate: 1, RequestCount: len(times), Surge: surge}
+		schedule.Run(t.Context(), func(index int, _ time.Duration) { times[index] = time.Since(schedule.Start) / time.Millisecond })
+	})
+	require.Equal(t, []time.Duration{0, 250, 500, 750, 1000, 2000}, times)
 }

@@ -169,7 +169,7 @@ func (p *Plan) createAccounts(accountCount int) error {
 }
 
 func (p *Plan) drawClaims(random *rand.Rand) error {
-	claimCount := p.workload.CountRequests(p.workload.Rate)
+	claimCount := p.workload.CountClaims()
 	p.Claims, p.submissions = make([]history.Claim, claimCount), make([]submission, claimCount)
 	p.memberSets = []*memberSet{{root: claim.EmptyMembersRoot}}
 	drawer := claimDrawer{

@@ -51,6 +51,7 @@ type Workload struct {
 	// Rate is the number of claims offered each second.
 	Rate   float64  `json:"rate"`
 	Window Duration `json:"window"`
+	Surge  Surge    `json:"surge"`
 	// RetryTimeout is the time after its scheduled send time during which a refused request is resent.
 	RetryTimeout Duration `json:"retry_timeout"`
 	// MaxInFlight, unless it is 0, bounds the concurrent requests of each kind.
@@ -191,6 +192,11 @@ func (w *Workload) CountRequests(rate float64) int {
 	return int(math.Ceil(rate * w.Duration.Seconds()))
 }
 
+// CountClaims returns the number of claims that a run offers.
+func (w *Workload) CountClaims() int {
+	return int(math.Ceil(w.Rate * w.Surge.ToSteadyTime(w.Duration.Duration).Seconds()))
+}
+
 // Validate returns an error that names each field that is out of range.
 func (w *Workload) Validate() error {
 	const maxRate, maxCount = 1e6, 10_000
@@ -243,6 +249,7 @@ func (w *Workload) Validate() error {
 		validateMix(w.Mix),
 		w.validateProving(),
 		w.validateClaimCount(),
+		w.validateSurge(),
 	)
 }
 
@@ -250,7 +257,18 @@ func (w *Workload) validateClaimCount() error {
 	if w.BookClaimCount > 0 {
 		return nil
 	}
-	return checkRange("rate times duration", w.CountRequests(w.Rate), 0, MaxClaimCount)
+	return checkRange("rate times duration", w.CountClaims(), 0, MaxClaimCount)
+}
+
+func (w *Workload) validateSurge() error {
+	if w.Surge == (Surge{}) {
+		return nil
+	}
+	return errors.Join(
+		checkRange("surge.duration", w.Surge.Duration.Duration, time.Millisecond, w.Duration.Duration),
+		checkRange("surge.factor", w.Surge.Factor, 1, 1000),
+		checkRange("with a surge, borrowers", w.BorrowerCount, 0, 0),
+	)
 }
 
 // validateProving refuses the requests that need a claim's id before the claim is signed.
