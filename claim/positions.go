@@ -70,6 +70,14 @@ func (p Positions) Contains(position ledger.Position) bool {
 	return found
 }
 
+// CheckAbsence returns EventIsMember if position is a member's.
+func (p Positions) CheckAbsence(position ledger.Position) error {
+	if index, found := p.Find(position); found {
+		return newMembershipError(position, index)
+	}
+	return nil
+}
+
 // Find returns the index of the member at position, and whether there is one. It does not validate p.
 func (p Positions) Find(position ledger.Position) (int, bool) {
 	table := p.parseTable()

@@ -162,10 +162,7 @@ func (s *Scope) CheckOmission(members Positions, event *ledger.Event) error {
 	if !s.Contains(event) {
 		return s.newOutOfScopeError(event.Position)
 	}
-	if index, found := members.Find(event.Position); found {
-		return newMembershipError(event.Position, index)
-	}
-	return nil
+	return members.CheckAbsence(event.Position)
 }
 
 func newMembershipError(position ledger.Position, memberIndex int) error {

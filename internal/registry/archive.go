@@ -29,7 +29,8 @@ func EncodeSetArchive(url string, allowsEviction bool) []byte {
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SetArchive{SetArchive: archive}})
 }
 
-// EncodeVerifiedPacks returns the command that records that the archive with urlIndex has every pack through number, which the replicas may then evict.
+// EncodeVerifiedPacks returns the command that records that the archive with urlIndex has every pack through number, which the replicas may then evict,
+// with the positions of its settled claims.
 func EncodeVerifiedPacks(urlIndex CommitIndex, number PackNumber) []byte {
 	verified := &registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number)}
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_VerifiedPacks{VerifiedPacks: verified}})
@@ -50,7 +51,9 @@ func (t *transaction) applySetArchive(archive *registrypb.Archive) error {
 	if archive.GetUrl() == "" {
 		archive = nil
 	}
-	t.editSettings().Archive = archive
+	if t.editSettings().Archive = archive; !archive.GetAllowsEviction() {
+		t.stopEviction()
+	}
 	return nil
 }
 
@@ -64,6 +67,7 @@ func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) err
 	case number > t.settings.ArchivedThroughPack:
 		edited := t.editSettings()
 		edited.ArchivedThroughPack, edited.HasArchivedPack = number, true
+		return t.allowEviction(number)
 	}
 	return nil
 }

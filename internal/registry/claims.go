@@ -215,11 +215,6 @@ func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(seq
 	return nil
 }
 
-// GetPositions returns the member positions of the claim with sequence.
-func (r *reader) GetPositions(sequence Sequence) (claim.Positions, error) {
-	return r.getClaimValue(claimlog.Positions, sequence)
-}
-
 func (c storedClaim) getTerms() recentclaims.Terms {
 	terms := recentclaims.Terms{
 		Account: getAccount(c.record), IsInSeries: c.isInSeries(), IsSettled: c.settlement != nil,

@@ -26,6 +26,12 @@ func EncodeEvidence(claimID common.Hash, proof *ledger.EventProof) []byte {
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Evidence{Evidence: omission}})
 }
 
+// EncodeVerifiedEvidence is EncodeEvidence for an event that the proposer has found not to be a member of the claim.
+func EncodeVerifiedEvidence(claimID common.Hash, proof *ledger.EventProof) []byte {
+	omission := &registrypb.Omission{ClaimId: claimID[:], PackedProof: packedproof.Encode(proof), IsAbsenceVerified: true}
+	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Evidence{Evidence: omission}})
+}
+
 // EncodeTransfer returns the command that moves funds.
 func EncodeTransfer(transfer *claim.Transfer, signature claim.Signature) []byte {
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_Transfer{Transfer: transfer.ToProto()}, TransferSignature: signature[:]})

@@ -30,6 +30,7 @@ func (s *Store) beginEpoch(epoch uint64, shouldFreeze, keepsArchive bool) error 
 	edited.AwaitsCheckpoint = true
 	if !keepsArchive {
 		edited.Archive, edited.ArchivedThroughPack, edited.HasArchivedPack, edited.RestoredPackCount = nil, 0, false, txn.GetPackCount()
+		txn.stopEviction() // The restored packs supply the positions that are already evicted.
 	}
 	txn.applied = statemachine.Applied{Index: txn.counters.CommitIndex}
 	txn.counters.EpochStartMs = txn.counters.ClockMs

@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/packedproof"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
@@ -110,20 +111,28 @@ func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Re
 
 // applyEvidence stores an omission from a settled claim. One that is already stored against that claim, as evidence
 // or as its refutation, succeeds without a write.
-func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
+func (t *transaction) applyEvidence(omission *registrypb.Omission) (Result, error) {
 	loader := t.newClaimLoader()
 	defer loader.closeCursors()
 	target, err := loader.loadOmissionTarget(omission)
 	if err != nil {
-		return err
+		return Result{}, err
 	}
 	proof, err := t.verifyOmission(target, omission)
 	if err != nil {
-		return err
+		return Result{}, err
 	}
 	if target.settlement == nil {
-		return apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
+		return Result{}, apierror.New(apierror.FailedPrecondition, "claim %s is open: submit the omission as a refutation", getID(target.record))
 	}
+	if t.hasEvictedPositions(target) && !omission.GetIsAbsenceVerified() {
+		return t.recordUnverifiedEvidence(target, &proof.Event)
+	}
+	return Result{}, t.disproveClaim(target, proof)
+}
+
+// disproveClaim stores the proof of an omission from target, which is settled.
+func (t *transaction) disproveClaim(target storedClaim, proof *ledger.EventProof) error {
 	t.separateSettlement(target)
 	if t.rulesVersion >= 2 && target.settlement.GetOmission() == nil && len(target.settlement.GetPackedOmission()) == 0 { // Earlier rules kept no proof.
 		t.setOmission(target.settlement, proof)
@@ -153,6 +162,32 @@ func (t *transaction) applyEvidence(omission *registrypb.Omission) error {
 	return nil
 }
 
+// unverifiedEvidence is the value in keyspace.EvidenceTable of an event that is indexed, and may be a member of the claim.
+var unverifiedEvidence = []byte{1}
+
+// recordUnverifiedEvidence indexes event once, and leaves target as it is. The event is attested whether or not it is a member, so
+// verdicts can report it while the archive is unavailable.
+func (t *transaction) recordUnverifiedEvidence(target storedClaim, event *ledger.Event) (Result, error) {
+	key := makeEvidenceKey(target, event)
+	stored, err := t.tables.GetBytes(key)
+	if err != nil || stored != nil && len(stored) == 0 || target.isRefutedBy(event) { // An earlier command has verified it.
+		return Result{}, err
+	}
+	if stored == nil {
+		t.putBytes(key, unverifiedEvidence)
+		err = t.putMatches(target.record, []ledger.Event{*event}, [][]byte{event.AppendPacked(nil)})
+	}
+	return Result{NeedsPositions: true}, err
+}
+
+func makeEvidenceKey(target storedClaim, event *ledger.Event) []byte {
+	return keyspace.EvidenceTable.MakeKey(uint64(target.sequence), event.Height, uint64(event.LogIndex))
+}
+
+func (r *reader) hasEvictedPositions(target storedClaim) bool {
+	return target.record.GetMemberCount() > 0 && target.sequence <= r.GetEvictedThrough()
+}
+
 // deduplicateEvidence reports whether event must be stored as evidence against target, and does so only once.
 func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Event) (isNew bool, _ error) {
 	if t.rulesVersion == 0 {
@@ -163,9 +198,9 @@ func (t *transaction) deduplicateEvidence(target storedClaim, event *ledger.Even
 		isLatest, err := t.getMatchIndex().IsLatest(*subject, event)
 		return isLatest || target.isCoverage(), err
 	}
-	key := keyspace.EvidenceTable.MakeKey(uint64(target.sequence), event.Height, uint64(event.LogIndex))
+	key := makeEvidenceKey(target, event)
 	stored, err := t.tables.GetBytes(key)
-	if err != nil || stored != nil || target.isRefutedBy(event) {
+	if err != nil || stored != nil && len(stored) == 0 || target.isRefutedBy(event) {
 		return false, err
 	}
 	t.putBytes(key, nil)
@@ -184,7 +219,8 @@ func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedC
 	return l.loadClaim(sequence)
 }
 
-// verifyOmission checks that the event of omission is in the scope of target, is no member, and is attested.
+// verifyOmission checks that the event of omission is in the scope of target, is attested, and is no member unless
+// the positions are evicted.
 func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
 	if err := r.settings.CheckNotFrozen(); err != nil {
 		return nil, err
@@ -203,8 +239,8 @@ func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omissio
 		return nil, err
 	}
 	var members claim.Positions
-	if record.GetMemberCount() > 0 {
-		if members, err = r.GetPositions(target.sequence); err != nil {
+	if record.GetMemberCount() > 0 && !r.hasEvictedPositions(target) {
+		if members, err = r.getClaimValue(claimlog.Positions, target.sequence); err != nil {
 			return nil, err
 		}
 	}

@@ -73,22 +73,22 @@ func (t *transaction) registerPack(pack *pendingPack, sequence Sequence) PackNum
 func (s *state) GetPackCount() PackNumber { return PackNumber(s.extents[claimlog.Packs].Last) }
 
 // ListPacks returns up to maxCount packs that follow the one with afterNumber.
-func (v *View) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ error) {
+func (r *reader) ListPacks(afterNumber PackNumber, maxCount int) (packs []Pack, _ error) {
 	var values [][]byte
-	for number := afterNumber + 1; number <= v.GetPackCount() && len(packs) < maxCount; number, values = number+1, values[1:] {
+	for number := afterNumber + 1; number <= r.GetPackCount() && len(packs) < maxCount; number, values = number+1, values[1:] {
 		if len(values) == 0 {
 			var err error
-			if values, err = v.readValues(claimlog.Packs, uint64(number), min(maxCount-len(packs), maxValuesPerRead)); err != nil {
+			if values, err = r.readValues(claimlog.Packs, uint64(number), min(maxCount-len(packs), maxValuesPerRead)); err != nil {
 				return nil, err
 			}
 		}
 		var stored registrypb.Pack
 		if stored.UnmarshalVTUnsafe(values[0]) != nil || len(stored.GetName()) != common.HashLength {
-			return nil, v.database.RecordCorruption("pack %d is missing or malformed", number)
+			return nil, r.database.RecordCorruption("pack %d is missing or malformed", number)
 		}
 		packs = append(packs, Pack{
 			Number: number, Name: common.Hash(stored.GetName()), Size: stored.GetSize(), FirstSequence: Sequence(stored.GetFirstSequence()),
-			IsArchived:  stored.GetIsArchived() && number > v.settings.RestoredPackCount || number <= v.settings.ArchivedThroughPack,
+			IsArchived:  stored.GetIsArchived() && number > r.settings.RestoredPackCount || number <= r.settings.ArchivedThroughPack,
 			MembersRoot: common.BytesToHash(stored.GetMembersRoot()),
 		})
 	}

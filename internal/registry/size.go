@@ -1,11 +1,17 @@
 package registry
 
-// GetSizeBytes returns the size of the state's live files, or 0 while the state is closed or has failed.
+// GetSizeBytes returns the size of the state's live files without the evicted positions, or 0 while the state is closed or has failed.
 func (s *Store) GetSizeBytes() uint64 {
 	view, err := s.acquireLatest()
 	if err != nil {
 		return 0
 	}
 	defer view.Release()
-	return view.database.pebble.Metrics().Table.Local.LiveSize + view.database.claims.GetSizeBytes()
+	db := view.database
+	size := db.pebble.Metrics().Table.Local.LiveSize + db.claims.GetSizeBytes()
+	evictedBytes, err := db.claims.GetEvictedBytes(&view.extents, view.GetEvictedThrough())
+	if db.RecordFailure(err) != nil {
+		return 0
+	}
+	return size - evictedBytes
 }

@@ -45,6 +45,7 @@ func (v *View) scanState(lower []byte, omitted claimlog.Extents, visit snapshots
 		}
 		return visitErr
 	}
+	omitted[claimlog.Positions].Last = max(omitted[claimlog.Positions].Last, uint64(v.GetEvictedThrough()))
 	scanPebbleBefore := func(end keyspace.Table) error {
 		start := lower
 		lower = end.MakeUpperBound()

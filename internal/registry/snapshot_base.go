@@ -23,6 +23,8 @@ const baseDigestCount = 1024
 type snapshotBase struct {
 	Extents claimlog.Extents
 	Digest  uint64
+	// The receiver may lack the positions through EvictedThrough.
+	EvictedThrough Sequence
 }
 
 // digestBase returns the snapshotBase.Digest of v's values at the end of extents.
@@ -30,6 +32,9 @@ func (v *View) digestBase(extents claimlog.Extents) (uint64, error) {
 	<-v.commit.done
 	digest, available := xxhash.New(), v.extents
 	for kind, extent := range extents {
+		if claimlog.Kind(kind) == claimlog.Positions { // Either side may have deleted them, and each record has their members root.
+			continue
+		}
 		available[kind].Last = min(available[kind].Last, extent.Last)
 		err := v.database.claims.ScanValues(&available, claimlog.Kind(kind), max(extent.Last, baseDigestCount)-baseDigestCount+1, func(number uint64, value []byte) error {
 			_, err := digest.Write(append(keyspace.AppendNumbers(nil, uint64(kind), number, uint64(len(value))), value...))
@@ -53,7 +58,7 @@ func (s *Store) DescribeBase() []byte {
 	if err != nil || view.LastSequence() == 0 || view.database.isBaseUnusable.Load() {
 		return nil
 	}
-	return keyspace.EncodeFixed(&snapshotBase{view.extents, digest})
+	return keyspace.EncodeFixed(&snapshotBase{view.extents, digest, view.GetEvictedThrough()})
 }
 
 // WriteSnapshotFrom implements statemachine.StateMachine.
@@ -71,7 +76,7 @@ func (s *Store) WriteSnapshotFrom(writer io.Writer, encodedBase []byte) error {
 	if err != nil {
 		return view.database.RecordFailure(err)
 	}
-	if digest != base.Digest {
+	if digest != base.Digest || base.EvictedThrough > view.GetEvictedThrough() {
 		return view.WriteSnapshot(writer)
 	}
 	return snapshotstream.Write(writer, statedir.FormatVersion, func(visit snapshotstream.Visitor) error {
@@ -85,7 +90,8 @@ func (s *Store) WriteSnapshotFrom(writer io.Writer, encodedBase []byte) error {
 // adoptBase replaces the empty claim files of b with those of b.previous. After a failure, the next snapshot is a whole one.
 func (b *stateBuilder) adoptBase(encodedBase []byte) error {
 	var base snapshotBase
-	if _, err := binary.Decode(encodedBase, binary.BigEndian, &base); err != nil || b.previous == nil || b.previous.extents != base.Extents {
+	if _, err := binary.Decode(encodedBase, binary.BigEndian, &base); err != nil || b.previous == nil || b.previous.extents != base.Extents ||
+		b.previous.GetEvictedThrough() != base.EvictedThrough {
 		return errors.New("the snapshot omits claims, and the present state is not its base")
 	}
 	digest, err := b.previous.digestBase(base.Extents)
@@ -98,7 +104,7 @@ func (b *stateBuilder) adoptBase(encodedBase []byte) error {
 	if err == nil {
 		emptyFiles := b.database.claims
 		b.database.claims, b.extents = nil, base.Extents
-		err = errors.Join(emptyFiles.Close(), b.database.openClaimFiles(base.Extents))
+		err = errors.Join(emptyFiles.Close(), b.database.openClaimFiles(base.Extents, base.EvictedThrough))
 	}
 	if err != nil {
 		b.previous.database.isBaseUnusable.Store(true)

@@ -28,6 +28,7 @@ type View struct {
 // newView returns a view of the last transaction of db, with one reference. It takes over written. The caller is the writer.
 func newView(db *database, committed state, written *commit) *View {
 	db.references.Add(1)
+	db.evictionGuard.addViews(committed.GetEvictedThrough(), 1)
 	view := &View{
 		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: db.newReader(written)},
 		commit:     written,
@@ -58,6 +59,7 @@ func (v *View) Release() {
 	if v.references.Add(-1) == 0 {
 		v.iterators.Close()
 		_ = v.commit.Close() // Its error has failed the database.
+		v.database.evictionGuard.addViews(v.GetEvictedThrough(), -1)
 		v.database.releaseReference()
 	}
 }

@@ -16,7 +16,7 @@ const maxEvaluationFetches = 8
 // suspenderKey is the context key of the admission.Suspender of runEvaluation.
 type suspenderKey struct{}
 
-// ReadLocalMembers is loadMembers without the fetch of a missing body.
+// ReadLocalMembers is LoadMembers without the fetch of a missing body.
 func (s *readService) ReadLocalMembers(body registry.Body) (claim.Members, error) {
 	compressed, err := s.config.Packs.ReadLocalBody(body)
 	if err != nil {
@@ -25,11 +25,11 @@ func (s *readService) ReadLocalMembers(body registry.Body) (claim.Members, error
 	return packcodec.DecompressBody(compressed)
 }
 
-// loadEvaluatedMembers is loadMembers for an evaluation. It releases the evaluation's worker while it fetches a missing body.
+// loadEvaluatedMembers is LoadMembers for an evaluation. It releases the evaluation's worker while it fetches a missing body.
 func (s *readService) loadEvaluatedMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
 	suspend, hasWorker := ctx.Value(suspenderKey{}).(admission.Suspender)
 	if !hasWorker {
-		return s.loadMembers(ctx, body)
+		return s.LoadMembers(ctx, body)
 	}
 	members, err := s.ReadLocalMembers(body)
 	if err == nil || body.Pack.Number == 0 {

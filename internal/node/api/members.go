@@ -126,13 +126,13 @@ type loadedBody struct {
 func (s *readService) loadBody(ctx context.Context, consistency *bcrv1.Consistency, claimIDText string) (loaded loadedBody, err error) {
 	loaded.locatedBody, err = s.locateBody(ctx, consistency, claimIDText, hex.EncodedLen(ledger.MaxPackedEventSize))
 	if err == nil && loaded.MemberCount > 0 {
-		loaded.members, err = s.loadMembers(ctx, loaded.Body)
+		loaded.members, err = s.LoadMembers(ctx, loaded.Body)
 	}
 	return loaded, err
 }
 
-// loadMembers returns the members of a body that has at least one.
-func (s *readService) loadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
+// LoadMembers returns the members of a body that has at least one.
+func (s *readService) LoadMembers(ctx context.Context, body registry.Body) (claim.Members, error) {
 	compressed, err := s.config.Packs.ReadBody(ctx, body)
 	if err != nil {
 		return nil, err

@@ -16,30 +16,6 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// SubmitEvidence implements RegistryService.
-func (s *writeService) SubmitEvidence(ctx context.Context, request *bcrv1.SubmitEvidenceRequest) (*bcrv1.SubmitEvidenceResponse, error) {
-	claimID, proof, err := parseOmission(request.GetClaimId(), request.GetProof())
-	if err != nil {
-		return nil, err
-	}
-	write := newNormalWrite(registry.EncodeEvidence(claimID, &proof))
-	write.admit = s.admitEvidence // Evidence can end a wrong verdict, so it may use the reserved disk space.
-	result, err := s.submitUnbonded(ctx, write)
-	if err != nil {
-		return nil, err
-	}
-	return &bcrv1.SubmitEvidenceResponse{CommitIndex: uint64(result.CommitIndex)}, nil
-}
-
-func parseOmission(claimIDText string, proofMessage *bcrv1.EventProof) (common.Hash, ledger.EventProof, error) {
-	claimID, err := hexfield.ParseHash("claim_id", claimIDText)
-	if err != nil {
-		return common.Hash{}, ledger.EventProof{}, err
-	}
-	proof, err := ledger.EventProofFromProto(proofMessage)
-	return claimID, proof, err
-}
-
 // SubmitTransfer implements RegistryService.
 func (s *writeService) SubmitTransfer(ctx context.Context, request *bcrv1.SubmitTransferRequest) (*bcrv1.SubmitTransferResponse, error) {
 	transfer, err := claim.TransferFromProto(request.GetTransfer())

@@ -96,7 +96,7 @@ func (m *mockCluster) GetBalance(_ context.Context, request *bcrv1.GetBalanceReq
 
 func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
-	positions, _ := m.view.GetPositions(sequence)
+	positions, _ := m.view.FindPositions(sequence)
 	sealed, err := m.view.GetClaim(sequence)
 	return applyTamper(m, &bcrv1.GetClaimResponse{Claim: sealed, Positions: positions}, err)
 }

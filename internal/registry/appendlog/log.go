@@ -42,6 +42,8 @@ type Config struct {
 	Path string
 	// The log holds the sequences after BaseSequence and through LastSequence.
 	BaseSequence, LastSequence uint64
+	// The segments of the values through EvictedSequence may have been deleted.
+	EvictedSequence uint64
 	// BufferBytes is the size of the newest values that stay in memory.
 	BufferBytes int
 	// SegmentBytes is 0, except in tests.
@@ -55,6 +57,9 @@ type Log struct {
 	baseSequence    uint64
 	values, offsets bufferedFile
 	syncMutex       sync.Mutex
+	// evictionMutex serializes EvictSegments and LinkFiles. cacheMutex keeps a segment open during ReadEvictedValue.
+	evictionMutex sync.Mutex
+	cacheMutex    sync.RWMutex
 
 	// The goroutine that appends owns these.
 	lastSequence uint64
@@ -89,6 +94,9 @@ func (l *Log) openFiles(config Config) error {
 	size := decodeOffset(entry) + decodeSize(entry)
 	if l.values.setSize(size); size > 0 {
 		_, err = l.values.readBytes(size-1, 1) // The last value may be empty, and an append must not follow a lost segment.
+	}
+	if first := max(config.EvictedSequence, l.baseSequence) + 1; err == nil && config.EvictedSequence > 0 && first <= l.lastSequence {
+		err = l.checkPresence(first)
 	}
 	return err
 }
@@ -223,6 +231,8 @@ func (l *Log) Sync() error {
 
 // LinkFiles puts a durable copy of the log into directory, which the caller syncs. It shares the full segments. No Append may be concurrent.
 func (l *Log) LinkFiles(directory string) error {
+	l.evictionMutex.Lock()
+	defer l.evictionMutex.Unlock()
 	if err := l.Sync(); err != nil {
 		return err
 	}
@@ -230,7 +240,9 @@ func (l *Log) LinkFiles(directory string) error {
 }
 
 // GetSizeBytes returns the size of both files.
-func (l *Log) GetSizeBytes() uint64 { return uint64(l.values.getSize() + l.offsets.getSize()) }
+func (l *Log) GetSizeBytes() uint64 {
+	return uint64(l.values.getSize() - l.values.file.getFirstOffset() + l.offsets.getSize())
+}
 
 // Close closes the files without syncing them.
 func (l *Log) Close() error { return errors.Join(l.values.closeFile(), l.offsets.closeFile()) }

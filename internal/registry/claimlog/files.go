@@ -52,6 +52,9 @@ var kinds = [KindCount]struct {
 // Extent says that a log has values for the numbers after Base and through Last. Every other number has an empty value.
 type Extent struct{ Base, Last uint64 }
 
+// Contains reports whether the log has a value for number.
+func (e Extent) Contains(number uint64) bool { return number > e.Base && number <= e.Last }
+
 // Include advances e as an append of number does.
 func (e *Extent) Include(number uint64) {
 	if e.Last == 0 {
@@ -69,6 +72,10 @@ type Config struct {
 	Directory string
 	// BufferBytes is the memory of all logs. IndexEntryCount is hashindex.Config.TableEntryCount.
 	BufferBytes, IndexEntryCount int
+	// The positions of the claims through EvictedThrough may have been deleted.
+	EvictedThrough Sequence
+	// SegmentBytes is as in appendlog.Config.
+	SegmentBytes int64
 	// ReportFailure receives the error of a background write.
 	ReportFailure func(error)
 }
@@ -92,11 +99,14 @@ func Open(config Config, extents Extents) (*Files, error) {
 
 func (f *Files) openFiles(config Config, extents *Extents) (err error) {
 	for kind, described := range kinds {
-		f.logs[kind], err = appendlog.Open(appendlog.Config{
-			FS: config.FS, Path: config.FS.PathJoin(config.Directory, described.name),
+		logConfig := appendlog.Config{
+			FS: config.FS, Path: config.FS.PathJoin(config.Directory, described.name), SegmentBytes: config.SegmentBytes,
 			BaseSequence: extents[kind].Base, LastSequence: extents[kind].Last, BufferBytes: config.BufferBytes / 64 * described.bufferShare,
-		})
-		if err != nil {
+		}
+		if Kind(kind) == Positions {
+			logConfig.EvictedSequence = uint64(config.EvictedThrough)
+		}
+		if f.logs[kind], err = appendlog.Open(logConfig); err != nil {
 			return err
 		}
 	}
@@ -122,7 +132,7 @@ func (f *Files) AppendValue(extents *Extents, kind Kind, number uint64, value []
 // ReadValues returns the values of from 1 to maxCount consecutive numbers, beginning with first.
 func (f *Files) ReadValues(extents *Extents, kind Kind, first uint64, maxCount int) ([][]byte, error) {
 	extent := extents[kind]
-	if first <= extent.Base || first > extent.Last {
+	if !extent.Contains(first) {
 		return [][]byte{nil}, nil
 	}
 	return f.logs[kind].ReadValues(first, int(min(uint64(maxCount), extent.Last-first+1)))
@@ -130,7 +140,7 @@ func (f *Files) ReadValues(extents *Extents, kind Kind, first uint64, maxCount i
 
 // ReadValue returns the value of number, in buffer if that is large enough.
 func (f *Files) ReadValue(buffer []byte, extents *Extents, kind Kind, number uint64) ([]byte, error) {
-	if extent := extents[kind]; number <= extent.Base || number > extent.Last {
+	if !extents[kind].Contains(number) {
 		return buffer[:0], nil
 	}
 	return f.logs[kind].ReadValue(buffer, number)
@@ -139,6 +149,30 @@ func (f *Files) ReadValue(buffer []byte, extents *Extents, kind Kind, number uin
 // ScanValues calls visit for each value from first on that is not empty.
 func (f *Files) ScanValues(extents *Extents, kind Kind, first uint64, visit func(number uint64, value []byte) error) error {
 	return f.logs[kind].ScanValues(max(first, extents[kind].Base+1), extents[kind].Last, visit)
+}
+
+// ReadEvictedPositions returns the positions of a claim that EvictPositions may delete, or nothing if the files lack them.
+func (f *Files) ReadEvictedPositions(extents *Extents, sequence Sequence) ([]byte, error) {
+	if !extents[Positions].Contains(uint64(sequence)) {
+		return nil, nil
+	}
+	return f.logs[Positions].ReadEvictedValue(uint64(sequence))
+}
+
+// EvictPositions deletes positions through sequence, except about the newest keptBytes of them. extents must be durable.
+func (f *Files) EvictPositions(extents *Extents, through Sequence, keptBytes uint64) error {
+	if !extents[Positions].Contains(uint64(through)) {
+		return nil
+	}
+	return f.logs[Positions].EvictSegments(uint64(through), keptBytes)
+}
+
+// GetEvictedBytes returns the size of the positions through sequence that the files still have.
+func (f *Files) GetEvictedBytes(extents *Extents, through Sequence) (uint64, error) {
+	if !extents[Positions].Contains(uint64(through)) {
+		return 0, nil
+	}
+	return f.logs[Positions].GetBytesBefore(uint64(through))
 }
 
 // Sync makes durable every AppendValue that returned before the call.

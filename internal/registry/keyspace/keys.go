@@ -34,7 +34,7 @@ const (
 	FilterIDTable    Table = 'h'                     // filter hash -> filter id
 	PackTable        Table = 'j'                     // pack number -> Pack
 	CheckpointTable  Table = 'k'                     // attestor epoch, height -> see package checkpointtable
-	EvidenceTable    Table = 'l'                     // sequence, height, log index -> ()
+	EvidenceTable    Table = 'l'                     // sequence, height, log index -> (), or 1 while the event may be a member
 	SeriesClaimTable Table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
 	BackfillTable    Table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
 	PositionsTable   Table = 'p'                     // sequence -> claim.Positions

@@ -34,7 +34,7 @@ type Query struct {
 }
 
 // ListPositions returns the positions of the events that query selects in view, in ascending order. It loads only the bodies of
-// unmerged claims whose filter has both terms of the query and others.
+// unmerged claims whose positions are deleted, or whose filter has both terms of the query and others.
 func (s *Set) ListPositions(view *registry.View, query *Query) ([]claim.Bound, error) {
 	return runSearch(s, view, query, func(_ *search, entries []entry) ([]claim.Bound, error) {
 		positions := make([]claim.Bound, len(entries))
@@ -160,7 +160,7 @@ func (s *search) searchRange(indexedThrough registry.Sequence) (err error) {
 		}
 	}
 	if err == nil {
-		err = s.view.VisitOutlines(s.Wallet, indexedThrough+1, func(outline *registry.ClaimOutline) error { return s.addClaim(outline, false) })
+		err = s.view.VisitOutlines(s.Wallet, indexedThrough+1, func(outline *registry.ClaimOutline) error { return s.addClaim(outline, 0) })
 	}
 	if err != nil {
 		return err
@@ -246,7 +246,7 @@ func (s *search) addStoredClaims(outlines table) error {
 		if err != nil || outlines == separateTable && outline.FromHeight > s.bounds.GetThroughHeight() {
 			return err
 		}
-		if err := s.addClaim(outline, outlines == separateTable); err != nil {
+		if err := s.addClaim(outline, outlines); err != nil {
 			return err
 		}
 	}
@@ -254,8 +254,8 @@ func (s *search) addStoredClaims(outlines table) error {
 }
 
 // addClaim adds the members of a claim that is not merged. A claim without a term of the query counts too, because an event can
-// have the wallet in two slots.
-func (s *search) addClaim(outline *registry.ClaimOutline, isSeparate bool) error {
+// have the wallet in two slots. outlines is the table that has the claim, or 0.
+func (s *search) addClaim(outline *registry.ClaimOutline, outlines table) error {
 	if err := s.yieldWorker(); err != nil || outline.Wallet != s.Wallet || outline.MemberCount == 0 || outline.Sequence > s.view.LastSequence() ||
 		outline.ThroughHeight < s.bounds.From.Height || outline.FromHeight > s.bounds.GetThroughHeight() {
 		return err
@@ -274,17 +274,20 @@ func (s *search) addClaim(outline *registry.ClaimOutline, isSeparate bool) error
 			s.run = append(s.run, entry{bound, outline.Sequence})
 		}
 	}
+	hasPositions := false
 	if shared == allMembers {
-		err = s.visitPositions(outline, addMember)
-	} else {
+		hasPositions, err = s.visitPositions(outline, addMember)
+	}
+	if !hasPositions && err == nil {
 		err = s.visitBody(outline.Sequence, func(event *ledger.Event, _ []byte) {
 			if s.Filter.Matches(event, &s.Wallet) {
 				addMember(event.Position)
 			}
 		})
-		if isSeparate {
+		// A merge of each separate claim would put the evicted positions back on the disk.
+		if outlines == pendingTable || outlines == separateTable && shared == someMembers {
 			select {
-			case s.set.mergeRequests <- *outline:
+			case s.set.mergeRequests <- storedOutline{outlines, *outline}:
 			default: // The next such query asks again.
 			}
 		}
@@ -314,20 +317,21 @@ func (s *search) findOverlap(filterID uint64) (overlap, error) {
 	return shared, nil
 }
 
-func (s *search) visitPositions(outline *registry.ClaimOutline, visit func(ledger.Position)) error {
-	encoded, err := s.view.GetPositions(outline.Sequence)
-	if err != nil {
-		return err
+// visitPositions visits nothing if the replica has deleted the positions.
+func (s *search) visitPositions(outline *registry.ClaimOutline, visit func(ledger.Position)) (hasPositions bool, _ error) {
+	encoded, err := s.view.FindPositions(outline.Sequence)
+	if encoded == nil || err != nil {
+		return false, err
 	}
 	positions, err := encoded.Decode()
 	if err != nil || len(positions) != int(outline.MemberCount) {
-		return apierror.New(apierror.Internal, "claim %d has %d members, and %d valid positions", outline.Sequence, outline.MemberCount, len(positions))
+		return false, apierror.New(apierror.Internal, "claim %d has %d members, and %d valid positions", outline.Sequence, outline.MemberCount, len(positions))
 	}
 	s.run = slices.Grow(s.run, min(len(positions), s.maxCount))
 	for _, position := range positions {
 		visit(position)
 	}
-	return nil
+	return true, nil
 }
 
 func (s *search) visitBody(sequence registry.Sequence, visit func(*ledger.Event, []byte)) error {

@@ -27,14 +27,16 @@ const (
 	maxMergeRequests = 1024
 )
 
-// Config configures a Set. All fields are required.
+// Config configures a Set. Only FetchMembers is optional.
 type Config struct {
 	FS vfs.FS
 	// Directory belongs to the Set, which deletes its content if that is damaged or is of another registry.
 	Directory string
 	// ReadLocalMembers returns the members of a body, or fails if it would have to wait for another machine.
 	ReadLocalMembers func(registry.Body) (claim.Members, error)
-	Logger           *slog.Logger
+	// FetchMembers reads a body from the archive. It is called concurrently.
+	FetchMembers func(context.Context, registry.Body) (claim.Members, error)
+	Logger       *slog.Logger
 }
 
 // Set indexes the members of the claims on wallets. It follows the claims in sequence order, and stores each one that has members
@@ -53,15 +55,15 @@ type Set struct {
 	config Config
 	// published is the store once it is known to follow the state's claims, and otherwise nil.
 	published atomic.Pointer[store]
-	// mergeRequests has separate claims whose bodies a query needed to tell the kinds of their members.
-	mergeRequests chan registry.ClaimOutline
+	// mergeRequests has claims whose bodies a query has loaded.
+	mergeRequests chan storedOutline
 	// store is nil until Update opens it.
 	store *store
 }
 
 // New returns a Set. It does no I/O.
 func New(config Config) *Set {
-	return &Set{config: config, mergeRequests: make(chan registry.ClaimOutline, maxMergeRequests)}
+	return &Set{config: config, mergeRequests: make(chan storedOutline, maxMergeRequests)}
 }
 
 // Run follows the views that getView returns until ctx ends, and then closes s.

@@ -1,7 +1,6 @@
 package provenset
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -34,6 +33,8 @@ type updater struct {
 	mergedCount  int
 	held, united []entry
 	encoded      []byte
+	// archived has the stored claims whose bodies mergeArchivedClaims will fetch.
+	archived []archivedClaim
 }
 
 // runUpdate commits what update has written, unless it fails. The store has whole claims in either case.
@@ -128,7 +129,11 @@ func (u *updater) addClaim(wallets *registry.WalletReader, outline *registry.Cla
 	if u.reader.hasKey(rootKey) { // An earlier claim has merged the same members.
 		return nil
 	}
-	isMerged, err := u.mergeClaim(outline)
+	body, err := u.view.GetBody(outline.Sequence)
+	if err != nil {
+		return err
+	}
+	isMerged, err := u.mergeClaim(outline, body, u.config.ReadLocalMembers)
 	if isMerged {
 		u.putValue(rootKey, nil)
 	} else {
@@ -148,74 +153,11 @@ func (u *updater) canStaySeparate(outline *registry.ClaimOutline) (bool, error) 
 	return err == nil && next.FromHeight > outline.ThroughHeight, err
 }
 
-// mergeRequestedClaims merges the separate claims that queries have asked for.
-func (s *Set) mergeRequestedClaims(view *registry.View) error {
-	if len(s.mergeRequests) == 0 {
-		return nil
-	}
-	return s.runUpdate(view, func(u *updater) (err error) {
-		for count := len(s.mergeRequests); count > 0 && u.mergedCount < maxMergedPerUpdate && err == nil; count-- {
-			err = u.mergeStoredClaim(separateTable, new(<-s.mergeRequests))
-		}
-		return err
-	})
-}
-
-// MergePending tries to merge a bounded number of the claims whose bodies were missing. Successive calls take all of them in turn.
-func (s *Set) MergePending(view *registry.View) error {
-	if s.published.Load() == nil {
-		return nil
-	}
-	pending, err := s.store.newCursor()
-	if err != nil {
-		return err
-	}
-	defer pending.close()
-	pending.iterator.SetBounds([]byte{byte(pendingTable)}, []byte{byte(pendingTable + 1)})
-	isValid := pending.checkMove(pending.iterator.SeekGE(s.store.nextPendingKey))
-	return s.runUpdate(view, func(u *updater) error {
-		for count := 0; isValid && count < maxRetriesPerUpdate && u.mergedCount < maxMergedPerUpdate; count, isValid = count+1, pending.nextKey() {
-			outline, err := pending.readOutline()
-			if err == nil {
-				err = u.mergeStoredClaim(pendingTable, outline)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if s.store.nextPendingKey = nil; isValid {
-			s.store.nextPendingKey = bytes.Clone(pending.iterator.Key())
-		}
-		return nil
-	})
-}
-
-// mergeStoredClaim merges a claim if it is still in outlines and its body is available.
-func (u *updater) mergeStoredClaim(outlines table, outline *registry.ClaimOutline) error {
-	key := outlines.makeOutlineKey(outline)
-	if err := u.beginChange(outline.Wallet); err != nil || !u.reader.hasKey(key) {
-		return err
-	}
-	outline, err := u.reader.readOutline() // A request may be older than the store.
-	if err != nil {
-		return err
-	}
-	isMerged, err := u.mergeClaim(outline)
-	if isMerged {
-		u.store.guard.Fail(u.batch.Delete(key, nil))
-	}
-	return err
-}
-
 // mergeClaim adds the members of a claim to the chunks, unless its body is unavailable. If fewer than half of them are new, it also
 // stores those as an extract. So a history decodes at most two members of merged claims for each event.
-func (u *updater) mergeClaim(outline *registry.ClaimOutline) (isMerged bool, _ error) {
-	body, err := u.view.GetBody(outline.Sequence)
-	if err != nil {
-		return false, err
-	}
+func (u *updater) mergeClaim(outline *registry.ClaimOutline, body registry.Body, readMembers memberReader) (isMerged bool, err error) {
 	var streams streamGroups
-	members, bodyErr := u.config.ReadLocalMembers(body)
+	members, bodyErr := readMembers(body)
 	if bodyErr == nil {
 		bodyErr = visitMembers(members, func(event *ledger.Event, _ []byte) { streams.addMember(outline, event) })
 	}

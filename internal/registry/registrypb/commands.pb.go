@@ -1192,9 +1192,11 @@ type Omission struct {
 	// Empty for evidence.
 	Payee []byte `protobuf:"bytes,3,opt,name=payee,proto3" json:"payee,omitempty"`
 	// See package packedproof.
-	PackedProof   []byte `protobuf:"bytes,4,opt,name=packed_proof,json=packedProof,proto3" json:"packed_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedProof []byte `protobuf:"bytes,4,opt,name=packed_proof,json=packedProof,proto3" json:"packed_proof,omitempty"`
+	// Only for evidence: the proposer has read the claim's positions, which the state may have evicted, and the event is no member.
+	IsAbsenceVerified bool `protobuf:"varint,5,opt,name=is_absence_verified,json=isAbsenceVerified,proto3" json:"is_absence_verified,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Omission) Reset() {
@@ -1253,6 +1255,13 @@ func (x *Omission) GetPackedProof() []byte {
 		return x.PackedProof
 	}
 	return nil
+}
+
+func (x *Omission) GetIsAbsenceVerified() bool {
+	if x != nil {
+		return x.IsAbsenceVerified
+	}
+	return false
 }
 
 // CheckpointExtension is a checkpoint with its consistency proof from the latest committed one.
@@ -1567,12 +1576,13 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x12\x1f\n" +
 	"\vheader_hash\x18\x03 \x01(\fR\n" +
 	"headerHash\x12!\n" +
-	"\fheaders_root\x18\x04 \x01(\fR\vheadersRoot\"\x88\x01\n" +
+	"\fheaders_root\x18\x04 \x01(\fR\vheadersRoot\"\xb8\x01\n" +
 	"\bOmission\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12(\n" +
 	"\x05proof\x18\x02 \x01(\v2\x12.bcr.v1.EventProofR\x05proof\x12\x14\n" +
 	"\x05payee\x18\x03 \x01(\fR\x05payee\x12!\n" +
-	"\fpacked_proof\x18\x04 \x01(\fR\vpackedProof\"\xb2\x01\n" +
+	"\fpacked_proof\x18\x04 \x01(\fR\vpackedProof\x12.\n" +
+	"\x13is_absence_verified\x18\x05 \x01(\bR\x11isAbsenceVerified\"\xb2\x01\n" +
 	"\x13CheckpointExtension\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.bcr.v1.SignedCheckpointR\n" +

@@ -58,8 +58,10 @@ type Settings struct {
 	HasArchivedPack bool `protobuf:"varint,16,opt,name=has_archived_pack,json=hasArchivedPack,proto3" json:"has_archived_pack,omitempty"`
 	// The packs through this number came from a backup file, so the replicas have them whatever their is_archived says.
 	RestoredPackCount uint64 `protobuf:"varint,17,opt,name=restored_pack_count,json=restoredPackCount,proto3" json:"restored_pack_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The state omits the positions of the claims through this sequence, or through the settled prefix if that is shorter.
+	EvictableThroughSequence uint64 `protobuf:"varint,18,opt,name=evictable_through_sequence,json=evictableThroughSequence,proto3" json:"evictable_through_sequence,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -228,6 +230,13 @@ func (x *Settings) GetHasArchivedPack() bool {
 func (x *Settings) GetRestoredPackCount() uint64 {
 	if x != nil {
 		return x.RestoredPackCount
+	}
+	return 0
+}
+
+func (x *Settings) GetEvictableThroughSequence() uint64 {
+	if x != nil {
+		return x.EvictableThroughSequence
 	}
 	return 0
 }
@@ -1450,7 +1459,7 @@ var File_bcr_internal_registry_v1_records_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\x99\a\n" +
+	"&bcr/internal/registry/v1/records.proto\x12\x18bcr.internal.registry.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\"\xd7\a\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12%\n" +
@@ -1477,7 +1486,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\aarchive\x18\x0e \x01(\v2!.bcr.internal.registry.v1.ArchiveR\aarchive\x122\n" +
 	"\x15archived_through_pack\x18\x0f \x01(\x04R\x13archivedThroughPack\x12*\n" +
 	"\x11has_archived_pack\x18\x10 \x01(\bR\x0fhasArchivedPack\x12.\n" +
-	"\x13restored_pack_count\x18\x11 \x01(\x04R\x11restoredPackCount\"a\n" +
+	"\x13restored_pack_count\x18\x11 \x01(\x04R\x11restoredPackCount\x12<\n" +
+	"\x1aevictable_through_sequence\x18\x12 \x01(\x04R\x18evictableThroughSequence\"a\n" +
 	"\aArchive\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
 	"\x0fallows_eviction\x18\x02 \x01(\bR\x0eallowsEviction\x12\x1b\n" +

@@ -46,6 +46,7 @@ type Settings struct {
 	ArchivedThroughPack claimlog.PackNumber
 	HasArchivedPack     bool
 	RestoredPackCount   claimlog.PackNumber
+	EvictableThrough    claimlog.Sequence
 }
 
 // ToProto returns the stored form of s.
@@ -67,7 +68,7 @@ func (s *Settings) ToProto() *registrypb.Settings {
 		OperatorNonce:    s.OperatorNonce,
 	}
 	message.Archive, message.ArchivedThroughPack, message.HasArchivedPack = s.Archive, uint64(s.ArchivedThroughPack), s.HasArchivedPack
-	message.RestoredPackCount = uint64(s.RestoredPackCount)
+	message.RestoredPackCount, message.EvictableThroughSequence = uint64(s.RestoredPackCount), uint64(s.EvictableThrough)
 	// An empty message would change the bytes that entries of earlier rules versions store.
 	if len(s.Designated.Keepers)+len(s.Designated.Relays) > 0 {
 		message.DesignatedAccounts = s.Designated.ToProto()
@@ -96,7 +97,7 @@ func FromProto(message *registrypb.Settings) (*Settings, error) {
 		OperatorNonce:    message.GetOperatorNonce(),
 	}
 	s.Archive, s.ArchivedThroughPack, s.HasArchivedPack = message.GetArchive(), claimlog.PackNumber(message.GetArchivedThroughPack()), message.GetHasArchivedPack()
-	s.RestoredPackCount = claimlog.PackNumber(message.GetRestoredPackCount())
+	s.RestoredPackCount, s.EvictableThrough = claimlog.PackNumber(message.GetRestoredPackCount()), claimlog.Sequence(message.GetEvictableThroughSequence())
 	var sourceErr, limitsErr, sweepErr, designatedErr, checkpointErr error
 	s.Designated, designatedErr = claim.DesignatedAccountsFromProto(message.GetDesignatedAccounts())
 	s.Source, s.Attestors, sourceErr = ledger.SourceFromProto(message.GetSource())

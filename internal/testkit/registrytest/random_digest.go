@@ -60,7 +60,7 @@ func (l *RandomLog) DigestView(view *registry.View) common.Hash {
 			continue
 		}
 		sealed, claimErr := view.GetClaim(result.Sequence)
-		positions, positionsErr := view.GetPositions(result.Sequence)
+		positions, positionsErr := LoadPositions(view, result.Sequence)
 		require.NoError(l.t, cmp.Or(claimErr, positionsErr))
 		sealed.Signature = ""
 		writeMessage(digest, sealed)

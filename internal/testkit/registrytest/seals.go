@@ -49,6 +49,24 @@ func LoadMembers(_ context.Context, body registry.Body) (claim.Members, error) {
 	return members.(claim.Members), nil
 }
 
+// LoadPositions returns the positions of a claim, from LoadMembers if the replica has deleted them.
+func LoadPositions(view *registry.View, sequence registry.Sequence) (claim.Positions, error) {
+	positions, err := view.FindPositions(sequence)
+	if positions != nil || err != nil || sequence > view.GetEvictedThrough() {
+		return positions, err
+	}
+	body, err := view.GetBody(sequence)
+	if err != nil {
+		return nil, err
+	}
+	members, err := LoadMembers(context.Background(), body)
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := members.ListPositions()
+	return claim.EncodePositions(decoded), err
+}
+
 // listResults returns the results of the seals of a batch, or else result itself.
 func listResults(result registry.Result) []registry.Result {
 	if result.Seals != nil {

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
+)
+
+// locatedPositions is the positions of a claim's members, or else the body that gives them. A read from the archive thus holds no view.
+type locatedPositions struct {
+	positions claim.Positions
+	body      registry.Body
+}
+
+func locatePositions(view *registry.View, sequence registry.Sequence) (located locatedPositions, err error) {
+	if located.positions, err = view.FindPositions(sequence); located.positions == nil && err == nil {
+		located.body, err = view.GetBody(sequence)
+	}
+	return located, err
+}
+
+// loadPositions fails with apierror.Unavailable if the positions are evicted and nothing supplies the body. The caller holds no worker.
+func (s *backend) loadPositions(ctx context.Context, located locatedPositions) (claim.Positions, error) {
+	if located.body.MemberCount == 0 {
+		return located.positions, nil
+	}
+	if err := admission.ReserveMemory(ctx, int(located.body.MemberCount)*(bodycodec.MaxBodySize/claim.MaxMembers)); err != nil {
+		return nil, err
+	}
+	compressed, err := s.config.Packs.ReadBody(ctx, located.body)
+	if err != nil {
+		return nil, err
+	}
+	return admission.RunOnWorker(ctx, func() (claim.Positions, error) {
+		members, err := packcodec.DecompressBody(compressed)
+		if err != nil {
+			return nil, err
+		}
+		positions, err := claim.Members(members).ListPositions()
+		return claim.EncodePositions(positions), err
+	})
+}

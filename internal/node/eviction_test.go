@@ -1,0 +1,100 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/node"
+	"github.com/wuyan-lending/bcr/internal/node/provision"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// dropEvictedPositions replaces the state of a replica with its own snapshot, because the log is too short to be compacted.
+func (c *memoryCluster) dropEvictedPositions(index int) {
+	c.stopReplica[index]()
+	directory := filepath.Join(provision.GetDataDirectory(c.configs[index].DataDirectory), provision.StateDirectory)
+	state, err := registry.Open(registry.Config{FS: c.fileSystems[index], Directory: directory, Genesis: c.Genesis})
+	require.NoError(c.t, err)
+	var snapshot bytes.Buffer
+	require.NoError(c.t, errors.Join(state.WriteSnapshot(&snapshot), state.RestoreSnapshot(&snapshot), state.Close()))
+	c.startReplica[index]()
+	c.waitUntil(func() bool {
+		return getError(c.newDirectClient(index).GetSupply(c.t.Context(), &bcrv1.GetSupplyRequest{})) == nil
+	})
+}
+
+func TestEvictedPositionsAreReadFromTheArchiveAndItsOutageFailsOnlyThoseReads(t *testing.T) {
+	const verificationTimeout = 30 * time.Second
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory, movedDirectory, ctx := t.TempDir(), filepath.Join(t.TempDir(), "moved"), t.Context()
+		large, incomplete := c.draftClaim(largestHistory), c.draftClaim(inlineHistory, omittedPosition)
+		large.WindowMs, incomplete.WindowMs = minWindowMs, minWindowMs
+		largeID, incompleteID := c.sealClaim(large).GetClaimId(), c.sealClaim(incomplete).GetClaimId()
+		replica := c.newDirectClient(0)
+		getClaim := func(claimID string, includesPositions bool) (*bcrv1.GetClaimResponse, error) {
+			return replica.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: claimID, IncludePositions: includesPositions})
+		}
+		expected, err := getClaim(largeID, true)
+		require.NoError(t, err)
+		require.NoError(t, getError(c.admin.SetArchive(ctx, &bcrv1.SetArchiveRequest{Url: "file://" + directory, AllowsEviction: true})))
+		time.Sleep(verificationTimeout)
+		for index := range c.urls {
+			c.replaceDisk(index)
+		}
+		c.dropEvictedPositions(0)
+		requiredRequest := &bcrv1.ListRequiredMembersRequest{Scope: large.Scope.ToProto()}
+		requireLargeClaim := func() {
+			evicted, err := getClaim(largeID, true)
+			require.NoError(t, err)
+			require.Equal(t, expected.GetPositions(), evicted.GetPositions())
+			required, err := replica.ListRequiredMembers(ctx, requiredRequest)
+			require.NoError(t, err)
+			require.EqualValues(t, largestHistory.eventCount, required.GetEventCount())
+		}
+		submitEvidence := func(position ledger.Position) error {
+			return getError(replica.SubmitEvidence(ctx, &bcrv1.SubmitEvidenceRequest{ClaimId: incompleteID, Proof: proveEvent(position)}))
+		}
+		isDisproved := func() bool {
+			stored, err := getClaim(incompleteID, false)
+			require.NoError(t, err)
+			return stored.GetClaim().GetHasLateEvidence()
+		}
+		members, err := incomplete.proven.ListPositions()
+		require.NoError(t, err)
+		requireLargeClaim()
+		requireReason(t, apierror.EventIsMember, submitEvidence(members[0]))
+
+		require.NoError(t, os.Rename(directory, movedDirectory))
+		for _, err := range []error{getError(getClaim(largeID, true)), getError(replica.ListRequiredMembers(ctx, requiredRequest)), submitEvidence(members[0])} {
+			requireReason(t, apierror.Unavailable, err)
+			require.ErrorContains(t, err, "archive")
+		}
+		require.ErrorContains(t, submitEvidence(omittedPosition), "the event is recorded")
+		require.False(t, isDisproved())
+		policy := &bcrv1.Policy{Filter: testFilter.ToProto(), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: incomplete.ThroughHeight}}
+		verdict, err := replica.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: inlineHistory.wallet.Hex(), Policy: policy})
+		require.NoError(t, err)
+		require.Equal(t, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND, verdict.GetVerdict().GetKind())
+		c.requireRefuted(c.sealFalseClaim(longWindowMs))
+
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(movedDirectory, directory))
+		requireLargeClaim()
+		requireReason(t, apierror.EventIsMember, submitEvidence(members[0]))
+		require.False(t, isDisproved())
+		require.NoError(t, submitEvidence(omittedPosition))
+		require.True(t, isDisproved())
+		report, err := c.restoreArchive("file://" + directory)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, report.GetClaimCount(), uint64(2))
+	})
+}

@@ -1,0 +1,77 @@
+package registry
+
+import (
+	"sync"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+)
+
+// GetEvictedThrough returns the last claim whose positions are evicted. It never decreases within a log.
+//
+// Positions are nearly all of a large claim's state, and follow from its body. So once a claim has settled and its pack has been read
+// back from the archive, they leave the replicated state: apply does not read them, and neither snapshots nor the state hash have them.
+// What a replica's files still hold of them is a cache, which differs between replicas. See journal/state-eviction.md.
+func (s *state) GetEvictedThrough() Sequence {
+	return min(s.settings.EvictableThrough, s.counters.SettledThrough)
+}
+
+// allowEviction makes the claims evictable whose bodies are in no later pack than that with number.
+func (t *transaction) allowEviction(number PackNumber) error {
+	through := t.counters.LastSequence
+	next, err := t.ListPacks(number, 1)
+	if len(next) > 0 {
+		through = next[0].FirstSequence - 1
+	}
+	if err == nil && through > t.settings.EvictableThrough {
+		t.editSettings().EvictableThrough = through
+	}
+	return err
+}
+
+// stopEviction keeps the positions of the claims that have yet to settle.
+func (t *transaction) stopEviction() {
+	through := t.GetEvictedThrough()
+	t.editSettings().EvictableThrough = through
+}
+
+// FindPositions returns the member positions of the claim with sequence. It returns nil if the claim has no members, and also if this
+// replica has deleted them. claim.Members.ListPositions then gives them.
+func (v *View) FindPositions(sequence Sequence) (claim.Positions, error) {
+	if sequence == 0 || sequence > v.GetEvictedThrough() {
+		return v.getClaimValue(claimlog.Positions, sequence)
+	}
+	positions, err := v.database.claims.ReadEvictedPositions(&v.extents, sequence)
+	if len(positions) == 0 || err != nil {
+		return nil, v.database.RecordFailure(err)
+	}
+	return positions, nil
+}
+
+// evictionGuard counts the views of a database by their GetEvictedThrough, because each may still scan the later positions.
+type evictionGuard struct {
+	mutex      sync.Mutex
+	viewCounts map[Sequence]int
+}
+
+func (g *evictionGuard) addViews(evictedThrough Sequence, count int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.viewCounts[evictedThrough] += count; g.viewCounts[evictedThrough] == 0 {
+		delete(g.viewCounts, evictedThrough)
+	}
+}
+
+// deleteEvictedPositions deletes the positions that neither durable nor any view needs, and that exceed the cache.
+func (d *database) deleteEvictedPositions(durable *state) error {
+	if !durable.settings.Archive.GetAllowsEviction() { // The operator may have withdrawn it because the archive is lost.
+		return nil
+	}
+	through := durable.GetEvictedThrough()
+	d.evictionGuard.mutex.Lock()
+	for evictedThrough := range d.evictionGuard.viewCounts {
+		through = min(through, evictedThrough)
+	}
+	d.evictionGuard.mutex.Unlock()
+	return d.RecordFailure(d.claims.EvictPositions(&durable.extents, through, d.config.PositionCacheBytes))
+}
