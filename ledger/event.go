@@ -28,6 +28,8 @@ const (
 	DataPrefixSize = 256
 	// MinPackedEventSize is the size of the fixed fields: position, contract, topic count and data length.
 	MinPackedEventSize = 16 + common.AddressLength + 1 + 4
+	// TopicCountOffset locates the topic count in a packed event.
+	TopicCountOffset = 16 + common.AddressLength
 	// MaxPackedEventSize is the size of the largest packed event.
 	MaxPackedEventSize = MinPackedEventSize + MaxTopics*common.HashLength + DataPrefixSize + common.HashLength
 )
@@ -145,7 +147,7 @@ func (e *Event) Decode(packed []byte) (rest []byte, err error) {
 	e.TxIndex = binary.BigEndian.Uint32(packed[8:])
 	e.LogIndex = binary.BigEndian.Uint32(packed[12:])
 	e.Contract = common.Address(packed[16:])
-	topicCount := int(packed[36])
+	topicCount := int(packed[TopicCountOffset])
 	e.DataLength = binary.BigEndian.Uint32(packed[37:])
 	if topicCount > MaxTopics {
 		return nil, newTopicCountError(topicCount)
@@ -170,6 +172,18 @@ func (e *Event) Decode(packed []byte) (rest []byte, err error) {
 		e.DataRestHash = common.Hash(packed[dataEnd:])
 	}
 	return packed[size:], nil
+}
+
+// GetPackedSize returns the size that the fixed fields at the start of packed imply, and at most len(packed). It validates nothing.
+func GetPackedSize(packed []byte) int {
+	if len(packed) < MinPackedEventSize {
+		return len(packed)
+	}
+	dataBytes := binary.BigEndian.Uint32(packed[MinPackedEventSize-4:])
+	if dataBytes > DataPrefixSize {
+		dataBytes = DataPrefixSize + common.HashLength
+	}
+	return min(MinPackedEventSize+int(packed[TopicCountOffset])*common.HashLength+int(dataBytes), len(packed))
 }
 
 func newTruncatedError(name string, size, requiredSize int) error {

@@ -62,7 +62,7 @@ func CompressMembers(members []byte) []byte {
 	start, previousSize := 0, 0
 	for len(members)-start >= ledger.MinPackedEventSize {
 		event := members[start:]
-		height, size := binary.BigEndian.Uint64(event), getEventSize(event)
+		height, size := binary.BigEndian.Uint64(event), ledger.GetPackedSize(event)
 		c.body = binary.AppendUvarint(c.body, height-previousHeight)
 		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[8:])))
 		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[12:])))
@@ -73,15 +73,6 @@ func CompressMembers(members []byte) []byte {
 	}
 	c.members, c.body = nil, append(c.body, members[start:]...)
 	return bytes.Clone(c.body)
-}
-
-// getEventSize returns the size that the fixed fields at the start of members imply, and at most len(members).
-func getEventSize(members []byte) int {
-	topicCount, dataBytes := int(members[ledger.MinPackedEventSize-5]), binary.BigEndian.Uint32(members[ledger.MinPackedEventSize-4:])
-	if dataBytes > ledger.DataPrefixSize {
-		dataBytes = ledger.DataPrefixSize + common.HashLength
-	}
-	return min(ledger.MinPackedEventSize+topicCount*common.HashLength+int(dataBytes), len(members))
 }
 
 // appendField encodes members[start:end]. previousSize is the size of the previous event, or 0.

@@ -42,7 +42,7 @@ func DecompressBody(body []byte) ([]byte, error) {
 		binary.BigEndian.PutUint32(event[8:], uint32(d.readVarint()))
 		binary.BigEndian.PutUint32(event[12:], uint32(d.readVarint()))
 		d.readField(start+positionBytes, start+ledger.MinPackedEventSize, previousSize)
-		size := getEventSize(event)
+		size := ledger.GetPackedSize(event)
 		for offset := ledger.MinPackedEventSize; offset < size; offset += common.HashLength {
 			d.readField(start+offset, start+min(offset+common.HashLength, size), previousSize)
 		}

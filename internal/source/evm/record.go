@@ -147,12 +147,11 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.G
 	return dst, wrapReadError(block.Height, err)
 }
 
-// frameCache is the last frame that ReadGroup decoded, which often holds the next group too.
+// frameCache is the last frame that ReadGroup decompressed, which often holds the next group too.
 type frameCache struct {
 	height, cursor uint64
+	// content is empty after an error.
 	frame, content []byte
-	// events alias content. There are none after an error.
-	events []ledger.Event
 }
 
 // ReadGroup implements groups.Reader.
@@ -163,13 +162,23 @@ func (c *Chain) ReadGroup(location groups.Location, group *groups.Group) (err er
 		cache = new(frameCache)
 		group.Cache = cache
 	}
-	if len(cache.events) == 0 || cache.height != height || cache.cursor != cursor {
+	if len(cache.content) == 0 || cache.height != height || cache.cursor != cursor {
 		cache.height, cache.cursor = height, cursor
-		cache.events, err = c.decodeFrame(cache)
+		if cache.content, err = c.readFrame(cache); err != nil {
+			cache.content = nil
+		}
 	}
-	events := cache.events[min(location.FirstLogIndex%eventsPerFrame, len(cache.events)):]
-	group.Events = events[:min(int(location.Size), len(events))]
+	unread := skipEvents(cache.content, location.FirstLogIndex%eventsPerFrame)
+	group.Packed = unread[:len(unread)-len(skipEvents(unread, int(location.Size)))]
 	return wrapReadError(height, err)
+}
+
+// skipEvents returns what follows the first count events of packed.
+func skipEvents(packed []byte, count int) []byte {
+	for ; count > 0; count-- {
+		packed = packed[ledger.GetPackedSize(packed):]
+	}
+	return packed
 }
 
 // PrefetchGroups starts to read the frames of locations. ReadGroup reports any error.
@@ -188,8 +197,8 @@ func (c *Chain) PrefetchGroups(locations []groups.Location) {
 	c.records.Data.Prefetch(view.Extents)
 }
 
-// decodeFrame returns the events at the height and cursor of cache, in its memory.
-func (c *Chain) decodeFrame(cache *frameCache) ([]ledger.Event, error) {
+// readFrame returns the packed events at the height and cursor of cache, in its memory.
+func (c *Chain) readFrame(cache *frameCache) ([]byte, error) {
 	recordOffset, _, err := c.records.LocateRecord(cache.height, maxRecordSize)
 	if err != nil {
 		return nil, err
@@ -199,15 +208,5 @@ func (c *Chain) decodeFrame(cache *frameCache) ([]ledger.Event, error) {
 	if err := c.records.Data.ReadMapped(cache.frame, recordOffset+int64(cache.cursor>>32)); err != nil {
 		return nil, err
 	}
-	if cache.content, err = appendFrameContent(cache.content[:0], cache.height, cache.frame); err != nil {
-		return nil, err
-	}
-	events := cache.events[:0]
-	for unread := cache.content; len(unread) > 0; {
-		events = append(events, ledger.Event{})
-		if unread, err = events[len(events)-1].Decode(unread); err != nil {
-			return nil, err
-		}
-	}
-	return events, nil
+	return appendFrameContent(cache.content[:0], cache.height, cache.frame)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/treehash"
+	"github.com/wuyan-lending/bcr/ledger"
 )
 
 // A filter is a Bloom filter of one word. A subject filter has bits for each subject in any slot of its events, an emitter filter
@@ -49,6 +50,9 @@ type Query struct {
 	subjectBits uint64
 	// emitters has an element for each contract and topic 0.
 	emitters []queryEmitter
+	// subjectEnd is the last 8 bytes of the subject. topicOffsets and dataOffsets have where they can be, from the first topic or data word.
+	subjectEnd                uint64
+	topicOffsets, dataOffsets []int
 }
 
 type queryEmitter struct {
@@ -63,15 +67,42 @@ func NewQuery(scope claim.Scope) *Query {
 	var subjectHash uint64
 	if scope.Subject != nil {
 		subjectHash = hashKey((*[common.AddressLength]byte)(scope.Subject))
-		query.subjectBits = selectSubjectBits(subjectHash)
+		query.subjectBits, query.subjectEnd = selectSubjectBits(subjectHash), binary.LittleEndian.Uint64(scope.Subject[common.AddressLength-8:])
 	}
+	var slots claim.SlotMask
 	for i := range termGroups {
+		slots |= termGroups[i].Slots
 		emitter := hashEmitter(&termGroups[i].Contract, &termGroups[i].Topic0)
 		if query.emitters[i].emitterBits = emitter.selectEmitterBits(); scope.Subject != nil {
 			query.emitters[i].pairBits = emitter.selectPairBits(subjectHash)
 		}
 	}
+	for slot := range slots.All() {
+		if slot < claim.Data0 {
+			query.topicOffsets = append(query.topicOffsets, int(slot+1)*common.HashLength-8)
+		} else {
+			query.dataOffsets = append(query.dataOffsets, int(slot-claim.Data0+1)*common.HashLength-8)
+		}
+	}
 	return query
+}
+
+// mayMatchEvent is false only if the event at the start of packed lacks the query's subject in all slots of its filter. It may read
+// a later event instead of a slot that this one lacks, which saves branches that depend on the event.
+func (q *Query) mayMatchEvent(packed []byte) bool {
+	if q.scope.Subject == nil || len(packed) < ledger.MinPackedEventSize {
+		return true
+	}
+	hasSubject := func(start int, offsets []int) bool {
+		for _, offset := range offsets {
+			if offset += start; offset+8 <= len(packed) && binary.LittleEndian.Uint64(packed[offset:]) == q.subjectEnd {
+				return true
+			}
+		}
+		return false
+	}
+	return hasSubject(ledger.MinPackedEventSize, q.topicOffsets) ||
+		hasSubject(ledger.MinPackedEventSize+int(packed[ledger.TopicCountOffset])*common.HashLength, q.dataOffsets)
 }
 
 // appendCandidates appends the groups of a block that may have the query's subject within its range.

@@ -52,7 +52,7 @@ type Reader interface {
 	ledger.BlockReader
 	// AppendCursors appends the cursor of each group of block, which ReadBlock has returned.
 	AppendCursors(dst []uint64, block *ledger.Block, size treehash.GroupSize) ([]uint64, error)
-	// ReadGroup sets group.Events. With a wrong location, it fails or sets any valid events.
+	// ReadGroup sets group.Packed. With a wrong location, it fails or sets any events.
 	ReadGroup(location Location, group *Group) error
 }
 
@@ -72,7 +72,8 @@ type Location struct {
 
 // Group is the events of one group. Consecutive calls of one Reader reuse its memory.
 type Group struct {
-	Events []ledger.Event
+	// Packed concatenates the packed events. Most are only hashed, so they are not decoded.
+	Packed []byte
 	// Cache belongs to the Reader.
 	Cache any
 }

@@ -7,6 +7,7 @@ package simulated
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -111,38 +112,20 @@ func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 		c.deriveHash(&block.ParentHash, blockHashDomain, height-1)
 	}
 
-	block.Events = c.generateEvents(block.Events, height, 0, ledger.MaxBlockEvents, cursor{})
+	var generator generator
+	generator.startBlock(c, height)
+	block.Events = resizeEvents(block.Events, generator.countEvents())
+	for i := range block.Events {
+		generator.setEvent(&block.Events[i])
+	}
 	return nil
 }
 
-// startBlock returns a generator at the first transaction of the block at height, and the number of events before the extra ones.
-func (c *Chain) startBlock(height uint64) (started generator, generatedCount int) {
-	started = generator{chain: c, random: newRandom(c.eventSeed, eventsDomain, height)}
-	generatedCount = started.drawEventCount()
-	return started, generatedCount
-}
-
-// generateEvents returns at most maxCount events from firstLogIndex, which start locates, in the memory of events.
-func (c *Chain) generateEvents(events []ledger.Event, height uint64, firstLogIndex, maxCount int, start cursor) []ledger.Event {
-	generator, generatedCount := c.startBlock(height)
-	generator.random.skipDraws(start.drawCount)
-	extraEvents := c.extraEventsByHeight[height]
-	events = resizeEvents(events, min(maxCount, max(0, generatedCount+len(extraEvents)-firstLogIndex)))
-	generated := events[:min(len(events), max(0, generatedCount-firstLogIndex))]
-	txIndex := generator.fillEvents(generated, ledger.Position{Height: height, TxIndex: start.txIndex, LogIndex: uint32(firstLogIndex)}, int(start.skippedCount))
-	for i := len(generated); i < len(events); i, txIndex = i+1, txIndex+1 {
-		event, extra := &events[i], &extraEvents[firstLogIndex+i-generatedCount]
-		event.Position = ledger.Position{Height: height, TxIndex: txIndex, LogIndex: uint32(firstLogIndex + i)}
-		event.Contract = extra.Contract
-		event.Topics = append(event.Topics[:0], extra.Topics...)
-		event.SetData(extra.Data)
-	}
-	return events
-}
-
 func (c *Chain) deriveAddress(address *common.Address, domain domain, rank int) {
-	random := newRandom(c.mixedSeed, domain, uint64(rank))
-	random.fillAddress(address)
+	state := uint64(newRandom(c.mixedSeed, domain, uint64(rank))) + stateIncrement
+	binary.LittleEndian.PutUint64(address[0:], mixBits(state))
+	binary.LittleEndian.PutUint64(address[8:], mixBits(state+stateIncrement))
+	binary.LittleEndian.PutUint32(address[16:], uint32(mixBits(state+stateIncrement+stateIncrement)))
 }
 
 func (c *Chain) deriveHash(hash *common.Hash, domain domain, index uint64) {
@@ -150,25 +133,18 @@ func (c *Chain) deriveHash(hash *common.Hash, domain domain, index uint64) {
 	random.fillHash(hash)
 }
 
-// eventBuffer is the memory for the topics and the data prefix of any event.
-type eventBuffer struct {
-	topics [ledger.MaxTopics]common.Hash
-	data   [ledger.DataPrefixSize]byte
-}
-
-// resizeEvents returns count events with full-size buffers, reusing those of events.
+// resizeEvents returns count events whose Topics have the capacity maxWordCount, reusing those of events.
 func resizeEvents(events []ledger.Event, count int) []ledger.Event {
 	events = slices.Grow(events[:cap(events)], max(0, count-cap(events)))[:count]
-	var buffers []eventBuffer
+	var buffers [][maxWordCount]common.Hash
 	for i := range events {
-		if cap(events[i].Topics) >= ledger.MaxTopics && cap(events[i].DataPrefix) >= ledger.DataPrefixSize {
+		if cap(events[i].Topics) >= maxWordCount {
 			continue
 		}
 		if buffers == nil {
-			buffers = make([]eventBuffer, count-i)
+			buffers = make([][maxWordCount]common.Hash, count-i)
 		}
-		events[i].Topics, events[i].DataPrefix = buffers[0].topics[:], buffers[0].data[:]
-		buffers = buffers[1:]
+		events[i].Topics, buffers = buffers[0][:], buffers[1:]
 	}
 	return events
 }

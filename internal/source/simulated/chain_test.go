@@ -162,7 +162,7 @@ func TestZipfStaysInRangeAndFollowsExponent(t *testing.T) {
 		distribution, random := newZipf(population, exponent), newRandom(1, eventsDomain, 0)
 		var counts [population]int
 		for range drawCount {
-			counts[distribution.drawRank(&random)]++
+			counts[distribution.getRank(random.drawBits())]++
 		}
 		require.InEpsilon(t, expectedTopShare, float64(counts[0])/drawCount, 0.1, "exponent %v", exponent)
 	}

@@ -2,7 +2,7 @@ package simulated
 
 import (
 	"encoding/binary"
-	"slices"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -27,15 +27,30 @@ const (
 	signaturesPerApplication = 16
 )
 
-// generator draws the events of one block. One goroutine owns it.
+// generator draws the events of one block in order. One goroutine owns it.
 type generator struct {
 	chain  *Chain
 	random random
+	// The block has generatedCount events, and then extraEvents.
+	generatedCount int
+	extraEvents    []ExtraEvent
 
-	// The current transaction and the ranks of its addresses.
-	kind                                                   *transactionKind
-	senderRank, counterpartyRank, contractRank, routerRank int
+	// position is that of the current event.
+	position     ledger.Position
+	nextLogIndex int
+	nextTxIndex  uint32
+	// templates has the remaining events of the current transaction, and ranks the rank of its address in each role.
+	templates []template
+	ranks     [market]int
 }
+
+// startBlock makes g a generator at the first event of the block at height.
+func (g *generator) startBlock(chain *Chain, height uint64) {
+	*g = generator{chain: chain, random: newRandom(chain.eventSeed, eventsDomain, height), position: ledger.Position{Height: height}}
+	g.generatedCount, g.extraEvents = g.drawEventCount(), chain.extraEventsByHeight[height]
+}
+
+func (g *generator) countEvents() int { return g.generatedCount + len(g.extraEvents) }
 
 func (g *generator) drawEventCount() int {
 	var scale float64
@@ -51,133 +66,112 @@ func (g *generator) drawEventCount() int {
 	return int(float64(scale*g.chain.config.EventsPerBlock) + g.random.drawFraction())
 }
 
-// fillEvents overwrites events, which have full-size buffers, with those from position. The generator is at the start of
-// that transaction, whose first skippedCount events precede position. It returns the index of the next transaction.
-func (g *generator) fillEvents(events []ledger.Event, position ledger.Position, skippedCount int) (nextTxIndex uint32) {
-	for ; len(events) > 0; position.TxIndex++ {
-		g.drawTransaction()
-		for i := range min(len(g.kind.events), skippedCount+len(events)) {
-			if i < skippedCount {
-				g.random.skipDraws(g.kind.events[i].drawCount)
-				continue
-			}
-			events[0].Position = position
-			g.fillEvent(&events[0], &g.kind.events[i])
-			events = events[1:]
-			position.LogIndex++
-		}
-		skippedCount = 0
+// startEvent advances to the next event. It returns its template, or nil and the extra event.
+func (g *generator) startEvent() (next *template, extra *ExtraEvent) {
+	g.position.LogIndex, g.nextLogIndex = uint32(g.nextLogIndex), g.nextLogIndex+1
+	if extraIndex := int(g.position.LogIndex) - g.generatedCount; extraIndex >= 0 {
+		g.position.TxIndex, g.nextTxIndex = g.nextTxIndex, g.nextTxIndex+1
+		return nil, &g.extraEvents[extraIndex]
 	}
-	return position.TxIndex
+	if len(g.templates) == 0 {
+		g.drawTransaction()
+	}
+	next, g.templates = &g.templates[0], g.templates[1:]
+	return next, nil
+}
+
+// appendEvent appends the next event in its packed form.
+func (g *generator) appendEvent(dst []byte) []byte {
+	template, extra := g.startEvent()
+	if extra != nil {
+		event := ledger.Event{Position: g.position, Contract: extra.Contract, Topics: extra.Topics}
+		event.SetData(extra.Data)
+		return event.AppendPacked(dst)
+	}
+	start := len(dst)
+	dst = append(dst, template.packed...)
+	packed := dst[start:]
+	binary.BigEndian.PutUint64(packed, g.position.Height)
+	binary.BigEndian.PutUint64(packed[8:], uint64(g.position.TxIndex)<<32|uint64(g.position.LogIndex))
+	g.fillFields((*common.Address)(packed[contractOffset:]), packed[ledger.MinPackedEventSize:], template)
+	return dst
+}
+
+// setEvent overwrites event, whose Topics must have the capacity maxWordCount, with the next one.
+func (g *generator) setEvent(event *ledger.Event) {
+	template, extra := g.startEvent()
+	words := unsafe.Slice(&event.Topics[:maxWordCount][0][0], maxWordCount*common.HashLength)
+	if event.Position = g.position; extra != nil {
+		event.Contract, event.Topics, event.DataPrefix = extra.Contract, append(event.Topics[:0], extra.Topics...), words[ledger.MaxTopics*common.HashLength:]
+		event.SetData(extra.Data)
+		return
+	}
+	copy(words, template.packed[ledger.MinPackedEventSize:])
+	event.Contract = common.Address(template.packed[contractOffset:])
+	g.fillFields(&event.Contract, words, template)
+	data := words[template.topicCount*common.HashLength:]
+	event.Topics, event.DataPrefix = event.Topics[:template.topicCount], data[:template.dataWordCount*common.HashLength]
+	if event.DataLength, event.DataRestHash = template.dataLength, (common.Hash{}); event.DataLength > ledger.DataPrefixSize {
+		event.DataRestHash = common.Hash(data[ledger.DataPrefixSize:])
+	}
+}
+
+// skipEvents passes at most count events of the current transaction.
+func (g *generator) skipEvents(count int) {
+	for ; count > 0 && len(g.templates) > 0; count, g.templates = count-1, g.templates[1:] {
+		g.random.skipDraws(g.templates[0].drawCount)
+	}
 }
 
 func (g *generator) drawTransaction() {
-	g.kind = g.chain.kinds.transactions[g.random.drawBelow(len(g.chain.kinds.transactions))]
-	g.senderRank = g.chain.wallets.drawRank(&g.random)
-	g.counterpartyRank = g.chain.wallets.drawRank(&g.random)
-	g.contractRank = g.chain.contracts.drawRank(&g.random)
-	g.routerRank = g.chain.contracts.drawRank(&g.random) % routerCount
+	chain, random := g.chain, g.random // A local copy stays in a register.
+	kind := chain.kinds.transactions[random.drawBelow(len(chain.kinds.transactions))]
+	senderRank, counterpartyRank := chain.wallets.getRank(random.drawBits()), chain.wallets.getRank(random.drawBits())
+	contractRank, routerRank := chain.contracts.getRank(random.drawBits()), chain.contracts.getRank(random.drawBits())%routerCount
 	switch {
-	case g.random.drawFraction() < g.chain.liquidationShare:
-		g.kind = g.chain.kinds.liquidations[g.random.drawBelow(len(g.chain.kinds.liquidations))]
+	case random.drawFraction() < chain.liquidationShare:
+		kind = chain.kinds.liquidations[random.drawBelow(len(chain.kinds.liquidations))]
 		// The liquidated wallets are evenly spaced over the ranks.
-		ordinal := 1 + g.random.drawBelow(g.chain.liquidatedWalletCount)
-		g.counterpartyRank = ordinal*g.chain.config.WalletCount/g.chain.liquidatedWalletCount - 1
-	case g.kind.isWithdrawal:
-		g.senderRank = g.random.drawBelow(exchangeWalletCount)
-		if g.random.drawFraction() < busiestTokenWithdrawalShare {
-			g.contractRank = 0
+		ordinal := 1 + random.drawBelow(chain.liquidatedWalletCount)
+		counterpartyRank = ordinal*chain.config.WalletCount/chain.liquidatedWalletCount - 1
+	case kind.isWithdrawal:
+		senderRank = random.drawBelow(exchangeWalletCount)
+		if random.drawFraction() < busiestTokenWithdrawalShare {
+			contractRank = 0
 		}
 	}
+	g.random, g.templates = random, kind.templates
+	g.position.TxIndex, g.nextTxIndex = g.nextTxIndex, g.nextTxIndex+1
+	g.ranks[sender], g.ranks[counterparty], g.ranks[router], g.ranks[wrappedEther] = senderRank, counterpartyRank, routerRank, wrappedEtherRank
+	g.ranks[token], g.ranks[pool], g.ranks[collection], g.ranks[application] = contractRank, contractRank, contractRank, contractRank
 }
 
-func (g *generator) fillEvent(event *ledger.Event, layout *layout) {
-	g.fillAddress(&event.Contract, layout.contract)
-
-	event.Topics = event.Topics[:0]
-	if !layout.isAnonymous {
-		event.Topics = event.Topics[:1+len(layout.topics)]
-		g.fillTopic0(&event.Topics[0], layout)
-		for i, role := range layout.topics {
-			g.fillWord(&event.Topics[1+i], role)
+// fillFields sets the fields that template leaves zero. words is the part of a packed event from its topics on.
+func (g *generator) fillFields(contract *common.Address, words []byte, template *template) {
+	if template.contractRole != market {
+		g.chain.deriveAddress(contract, domainsByRole[template.contractRole], g.ranks[template.contractRole])
+	}
+	for _, field := range template.addresses {
+		g.chain.deriveAddress((*common.Address)(words[field.offset:]), domainsByRole[field.role], g.ranks[field.role])
+	}
+	for _, field := range template.values {
+		word := (*common.Hash)(words[field.offset:])
+		switch field.role {
+		case amount:
+			value := g.random.drawBits()
+			binary.BigEndian.PutUint64(word[24:], value>>(value%44))
+		case smallInteger:
+			value := g.random.drawBits()
+			binary.BigEndian.PutUint64(word[24:], value>>(48+value%16))
+		case identifier:
+			g.random.fillHash(word)
+		case squareRootPrice:
+			binary.BigEndian.PutUint64(word[16:], g.random.drawBits()>>16)
+			binary.BigEndian.PutUint64(word[24:], g.random.drawBits())
+		case anyWallet:
+			g.chain.deriveAddress((*common.Address)(word[addressPadding:]), walletDomain, g.chain.wallets.getRank(g.random.drawBits()))
+		case applicationTopic:
+			g.chain.deriveHash(word, topicDomain, uint64(g.ranks[application]*signaturesPerApplication+template.dataWordCount))
 		}
 	}
-
-	event.DataPrefix = event.DataPrefix[:len(layout.data)*common.HashLength]
-	for i, role := range layout.data {
-		g.fillWord((*common.Hash)(event.DataPrefix[i*common.HashLength:]), role)
-	}
-	event.DataLength = uint32(len(event.DataPrefix)) + layout.restLength
-	event.DataRestHash = common.Hash{}
-	if layout.restLength > 0 {
-		// No reader sees the data after the prefix, so only its hash is drawn.
-		g.random.fillHash(&event.DataRestHash)
-	}
-}
-
-// countDraws returns the number of values that fillEvent draws for l.
-func (l *layout) countDraws() (drawCount uint64) {
-	const drawsPerHash = common.HashLength / 8
-	drawsByRole := map[role]uint64{anyWallet: 1, amount: 1, smallInteger: 1, identifier: drawsPerHash, squareRootPrice: 2}
-	for _, role := range slices.Concat([]role{l.contract}, l.topics, l.data) {
-		drawCount += drawsByRole[role]
-	}
-	if l.restLength > 0 {
-		drawCount += drawsPerHash
-	}
-	return drawCount
-}
-
-func (g *generator) fillTopic0(topic *common.Hash, layout *layout) {
-	if *topic = layout.topic0; layout.contract == application {
-		signatureIndex := g.contractRank*signaturesPerApplication + len(layout.data)
-		g.chain.deriveHash(topic, topicDomain, uint64(signatureIndex))
-	}
-}
-
-func (g *generator) fillWord(word *common.Hash, role role) {
-	*word = common.Hash{}
-	switch role {
-	case amount:
-		value := g.random.drawBits()
-		binary.BigEndian.PutUint64(word[24:], value>>(value%44))
-	case smallInteger:
-		value := g.random.drawBits()
-		binary.BigEndian.PutUint64(word[24:], value>>(48+value%16))
-	case identifier:
-		g.random.fillHash(word)
-	case squareRootPrice:
-		binary.BigEndian.PutUint64(word[16:], g.random.drawBits()>>16)
-		binary.BigEndian.PutUint64(word[24:], g.random.drawBits())
-	default:
-		g.fillAddress((*common.Address)(word[common.HashLength-common.AddressLength:]), role)
-	}
-}
-
-func (g *generator) fillAddress(address *common.Address, role role) {
-	domain, rank := walletDomain, g.contractRank
-	switch role {
-	case sender:
-		rank = g.senderRank
-	case counterparty:
-		rank = g.counterpartyRank
-	case anyWallet:
-		rank = g.chain.wallets.drawRank(&g.random)
-	case token:
-		domain = tokenDomain
-	case wrappedEther:
-		domain, rank = tokenDomain, wrappedEtherRank
-	case pool:
-		domain = poolDomain
-	case router:
-		domain, rank = routerDomain, g.routerRank
-	case collection:
-		domain = collectionDomain
-	case application:
-		domain = applicationDomain
-	case market:
-		*address = g.kind.market
-		return
-	}
-	g.chain.deriveAddress(address, domain, rank)
 }

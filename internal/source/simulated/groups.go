@@ -25,7 +25,8 @@ func decodeCursor(encoded uint64) cursor {
 
 // AppendCursors implements groups.Reader.
 func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.GroupSize) ([]uint64, error) {
-	generator, generatedCount := c.startBlock(block.Height)
+	var generator generator
+	generator.startBlock(c, block.Height)
 	start := generator.random
 	var current cursor
 	for logIndex := range block.Events {
@@ -36,8 +37,8 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.G
 		if logIndex&int(size-1) == 0 {
 			dst = append(dst, encodeCursor(current))
 		}
-		if logIndex < generatedCount {
-			generator.random.skipDraws(generator.kind.events[current.skippedCount].drawCount)
+		if logIndex < generator.generatedCount {
+			generator.skipEvents(1)
 			current.skippedCount++
 		}
 	}
@@ -46,7 +47,19 @@ func (c *Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.G
 
 // ReadGroup implements groups.Reader.
 func (c *Chain) ReadGroup(location groups.Location, group *groups.Group) error {
-	group.Events = c.generateEvents(group.Events, location.Height, location.FirstLogIndex, int(location.Size), decodeCursor(location.Cursor))
+	var generator generator
+	generator.startBlock(c, location.Height)
+	start := decodeCursor(location.Cursor)
+	generator.random.skipDraws(start.drawCount)
+	generator.nextLogIndex, generator.nextTxIndex = location.FirstLogIndex, start.txIndex
+	if location.FirstLogIndex < generator.generatedCount {
+		generator.drawTransaction()
+		generator.skipEvents(int(start.skippedCount))
+	}
+	group.Packed = group.Packed[:0]
+	for range min(int(location.Size), generator.countEvents()-location.FirstLogIndex) {
+		group.Packed = generator.appendEvent(group.Packed)
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/source/groups"
 	"github.com/wuyan-lending/bcr/internal/testkit/sourcetest"
 )
@@ -29,8 +30,7 @@ func FuzzReadGroup(f *testing.F) {
 	f.Fuzz(func(t *testing.T, height, groupIndex uint16, cursor uint64) {
 		var group groups.Group
 		require.NoError(t, chain.ReadGroup(groups.Location{Height: uint64(height), FirstLogIndex: 8 * int(groupIndex), Size: 8, Cursor: cursor}, &group))
-		for i := range group.Events {
-			require.NoError(t, group.Events[i].Validate())
-		}
+		_, err := claim.Members(group.Packed).Decode()
+		require.NoError(t, err)
 	})
 }

@@ -29,6 +29,9 @@ const (
 	identifier
 	// squareRootPrice is a Q64.96 number above 1, which an index cannot tell from an address.
 	squareRootPrice
+
+	// applicationTopic is the topic 0 of an event of an application.
+	applicationTopic
 )
 
 // layout describes one kind of event.
@@ -44,8 +47,6 @@ type layout struct {
 	restLength uint32
 	// isAnonymous means that the event has no topics.
 	isAnonymous bool
-	// drawCount is the result of countDraws. expandKinds sets it.
-	drawCount uint64
 }
 
 func newLayout(contract role, signature string, topics []role, data ...role) layout {
@@ -74,6 +75,8 @@ type transactionKind struct {
 	// isWithdrawal means that an exchange's wallet is the sender, mostly of the busiest token.
 	isWithdrawal bool
 	market       common.Address
+	// templates has an element for each of events. expandKinds sets it.
+	templates []template
 }
 
 var collectibleTransfer = newLayout(collection, transferSignature, []role{sender, counterparty, smallInteger})
@@ -123,7 +126,7 @@ func expandKinds(kinds []transactionKind) []*transactionKind {
 	var table []*transactionKind
 	for i := range kinds {
 		for j := range kinds[i].events {
-			kinds[i].events[j].drawCount = kinds[i].events[j].countDraws()
+			kinds[i].templates = append(kinds[i].templates, newTemplate(&kinds[i].events[j], kinds[i].market))
 		}
 		table = append(table, slices.Repeat([]*transactionKind{&kinds[i]}, kinds[i].weight)...)
 	}

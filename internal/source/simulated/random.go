@@ -72,12 +72,6 @@ func (r *random) fillHash(hash *common.Hash) {
 	}
 }
 
-func (r *random) fillAddress(address *common.Address) {
-	binary.LittleEndian.PutUint64(address[0:], r.drawBits())
-	binary.LittleEndian.PutUint64(address[8:], r.drawBits())
-	binary.LittleEndian.PutUint32(address[16:], uint32(r.drawBits()))
-}
-
 const (
 	quantileBits     = 10
 	rankFractionBits = 12
@@ -103,8 +97,8 @@ func newZipf(population int, exponent float64) *zipf {
 	return &quantiles
 }
 
-func (z *zipf) drawRank(random *random) int {
-	value := random.drawBits()
+// getRank maps a uniform value to a rank.
+func (z *zipf) getRank(value uint64) int {
 	index := value >> (64 - quantileBits)
 	offset, _ := bits.Mul64(value<<quantileBits, z[index+1]-z[index])
 	return int((z[index] + offset) >> rankFractionBits)

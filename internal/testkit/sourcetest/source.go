@@ -47,7 +47,10 @@ func (c Chain) AppendCursors(dst []uint64, block *ledger.Block, size treehash.Gr
 func (c Chain) ReadGroup(location groups.Location, group *groups.Group) error {
 	var block ledger.Block
 	err := c.ReadBlock(location.Height, &block)
-	group.Events = block.Events[min(location.FirstLogIndex, len(block.Events)):min(location.FirstLogIndex+int(location.Size), len(block.Events))]
+	group.Packed = group.Packed[:0]
+	for i := location.FirstLogIndex; i < min(location.FirstLogIndex+int(location.Size), len(block.Events)); i++ {
+		group.Packed = block.Events[i].AppendPacked(group.Packed)
+	}
 	return err
 }
 
@@ -108,9 +111,7 @@ func RequireGroupsEqualBlock(t testing.TB, chain groups.Reader, height uint64, b
 		packed := block.AppendPrefix(nil)
 		for groupIndex, cursor := range cursors {
 			require.NoError(t, chain.ReadGroup(groups.Location{Height: height, FirstLogIndex: groupIndex * int(size), Size: size, Cursor: cursor}, buffer))
-			for i := range buffer.Events {
-				packed = buffer.Events[i].AppendPacked(packed)
-			}
+			packed = append(packed, buffer.Packed...)
 		}
 		require.Equal(t, block.AppendPacked(nil), packed, "height %d", height)
 	}
