@@ -12,13 +12,16 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const commonFields = "bytes32 registryId,uint64 registryEpoch,uint64 attestorEpoch,uint64 chainId,bytes32 signerSet,bytes32 policyHash,"
+const (
+	commonFields = "bytes32 registryId,uint64 registryEpoch,uint64 attestorEpoch,uint64 chainId,bytes32 signerSet,bytes32 policyHash,"
+	policyFields = "bytes32 filterHash,uint64 firstHeight,uint64 minBond,uint64 minWindowMs,uint64 maxAgeMs,uint64 maxLagMs,uint64 maxHeadAgeMs,uint64 throughHeight"
+)
 
 var (
-	policyType = eip712.NewType("Policy", "bytes32 filterHash,uint64 firstHeight,uint64 minBond,uint64 minWindowMs,"+
-		"uint64 maxAgeMs,uint64 maxLagMs,uint64 maxHeadAgeMs,uint64 throughHeight")
-	verdictType = eip712.NewType("Verdict", commonFields+"address wallet,uint8 kind,uint64 finalHeight,uint64 sweptHeight,uint64 sweptTimestamp")
-	bookType    = eip712.NewType("Book", commonFields+"bytes32 root")
+	policyType         = eip712.NewType("Policy", policyFields)
+	lookbackPolicyType = eip712.NewType("Policy", policyFields+",uint64 lookbackMs")
+	verdictType        = eip712.NewType("Verdict", commonFields+"address wallet,uint8 kind,uint64 finalHeight,uint64 sweptHeight,uint64 sweptTimestamp")
+	bookType           = eip712.NewType("Book", commonFields+"bytes32 root")
 )
 
 // Policy is a lender's policy with its defaults resolved and without a clock. policy.ResolveCertified returns one.
@@ -30,12 +33,17 @@ type Policy struct {
 	// Both are 0 for a policy without a tail.
 	MaxLagMs, MaxHeadAgeMs uint64
 	ThroughHeight          uint64
+	// LookbackMs is 0 for the whole history.
+	LookbackMs uint64
 }
 
 // Hash returns the policy hash.
 func (p Policy) Hash() common.Hash {
-	return policyType.HashStruct(appendNumbers([]common.Hash{p.FilterHash},
-		p.FirstHeight, p.MinBond, p.MinWindowMs, p.MaxAgeMs, p.MaxLagMs, p.MaxHeadAgeMs, p.ThroughHeight))
+	words := appendNumbers([]common.Hash{p.FilterHash}, p.FirstHeight, p.MinBond, p.MinWindowMs, p.MaxAgeMs, p.MaxLagMs, p.MaxHeadAgeMs, p.ThroughHeight)
+	if p.LookbackMs != 0 {
+		return lookbackPolicyType.HashStruct(appendNumbers(words, p.LookbackMs))
+	}
+	return policyType.HashStruct(words)
 }
 
 // Verdict has the signed fields of a verdict. An absent height is 0.

@@ -39,7 +39,7 @@ func FromProto(message *bcrv1.Certificate) (*Certificate, error) {
 		Policy: Policy{
 			FilterHash:  parser.ParseHash("policy.filter_hash", terms.GetFilterHash()),
 			FirstHeight: terms.GetFirstHeight(), MinBond: terms.GetMinBond(), MinWindowMs: terms.GetMinWindowMs(), MaxAgeMs: terms.GetMaxAgeMs(),
-			MaxLagMs: terms.GetMaxLagMs(), MaxHeadAgeMs: terms.GetMaxHeadAgeMs(), ThroughHeight: terms.GetThroughHeight(),
+			MaxLagMs: terms.GetMaxLagMs(), MaxHeadAgeMs: terms.GetMaxHeadAgeMs(), ThroughHeight: terms.GetThroughHeight(), LookbackMs: terms.GetLookbackMs(),
 		},
 		Signatures: parseSignatures(&parser, message.GetSignatures()),
 	}
@@ -64,10 +64,14 @@ func FromProto(message *bcrv1.Certificate) (*Certificate, error) {
 
 // ToProto returns the API form of p.
 func (p Policy) ToProto() *bcrv1.CertifiedPolicy {
-	return &bcrv1.CertifiedPolicy{
+	message := &bcrv1.CertifiedPolicy{
 		FilterHash: p.FilterHash.Hex(), FirstHeight: p.FirstHeight, MinBond: p.MinBond, MinWindowMs: p.MinWindowMs,
 		MaxAgeMs: p.MaxAgeMs, MaxLagMs: p.MaxLagMs, MaxHeadAgeMs: p.MaxHeadAgeMs, ThroughHeight: p.ThroughHeight,
 	}
+	if p.LookbackMs != 0 { // A verifier of an earlier release refuses a file with this field.
+		message.LookbackMs = &p.LookbackMs
+	}
+	return message
 }
 
 // ToProto returns the API form of v.

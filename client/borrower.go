@@ -27,6 +27,8 @@ type History struct {
 	Wallet      common.Address
 	Filter      *claim.Filter
 	FirstHeight uint64
+	// LookbackMs, unless 0, leaves out the blocks that a policy with this lookback does not need.
+	LookbackMs uint64
 	// ThroughHeight is nil for the height of the latest committed checkpoint, without the blocks that a series is about to claim.
 	ThroughHeight *uint64
 	// Bond and WindowMs apply to each new claim. Zero stands for the registry's minimum, which for the bond depends
@@ -114,7 +116,7 @@ func (h *History) newPlanRequest(account string) *bcrv1.PlanClaimsRequest {
 		IgnoresSeries: h.IgnoresSeries, SpansNoEvent: h.MayOmitProvenEvents,
 		Policy: &bcrv1.Policy{
 			Filter: h.Filter.ToEncodedProto(), FirstHeight: h.FirstHeight, MinBond: h.MinBond, MinWindowMs: h.MinWindowMs,
-			MaxAgeMs: h.MaxAgeMs, MaxLagMs: h.MaxLagMs,
+			MaxAgeMs: h.MaxAgeMs, MaxLagMs: h.MaxLagMs, LookbackMs: h.LookbackMs,
 			Target: &bcrv1.Policy_ThroughTimestamp{}, // Without a target, a zero max_age_ms would stand for the default.
 		},
 	}

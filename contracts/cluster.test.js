@@ -65,6 +65,19 @@ test("a certificate under a weaker policy gets no loan", async () => {
   await assert.rejects(borrowAsWallet(requestCertificate("--wallet", wallets[1], "--max-lag=off")[0]), /InvalidSignatures/);
 });
 
+test("a contract with a lookback lends after an old liquidation, and only with a certificate of that lookback", async () => {
+  const requirements = JSON.parse(cluster.runTextCommand("certificate", "requirements", "--lookback=300s"));
+  const recentLoan = await deployLoan(client, requirements);
+  const borrowWithLookback = async (lookback) => {
+    const [certificate] = requestCertificate("--wallet", onceLiquidatedWallet, `--lookback=${lookback}`);
+    assert.equal(certificate.verdict.kind, "VERDICT_KIND_CLEAN");
+    await client.setBalance({ address: onceLiquidatedWallet, value: parseEther("1") });
+    await borrow(client, recentLoan, certificate, onceLiquidatedWallet);
+  };
+  await assert.rejects(borrowWithLookback("299s"), /InvalidSignatures/);
+  await borrowWithLookback("300s");
+});
+
 test("a book is an OpenZeppelin tree, and a wallet in it gets a loan", async () => {
   const bookPath = join(cluster.dataDirectory, "book.csv");
   writeFileSync(bookPath, [...wallets, onceLiquidatedWallet].join("\n"));

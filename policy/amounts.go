@@ -39,27 +39,27 @@ func (a Amount) String() string {
 	}
 }
 
-// token has at least one decimal.
-type token struct {
-	symbol   string
-	decimals int
+// Token is a known asset. It has at least one decimal.
+type Token struct {
+	Symbol   string `json:"symbol"`
+	Decimals int    `json:"decimals"`
 }
 
-// amountField locates an Amount in an event.
-type amountField struct {
-	label    string
-	dataWord int
-	// Either assetSlot has the asset's address, or the asset is always fixedToken, or neither is set.
-	assetSlot  claim.Slot
-	fixedToken token
+// AmountField locates an Amount in an event.
+type AmountField struct {
+	Label    string `json:"label"`
+	DataWord int    `json:"dataWord"`
+	// Either AssetSlot has the asset's address, or the asset is always FixedToken, or neither is set.
+	AssetSlot  claim.Slot `json:"assetSlot"`
+	FixedToken Token      `json:"fixedToken,omitzero"`
 }
 
-func defineAmount(label string, dataWord int, assetSlot claim.Slot) amountField {
-	return amountField{label: label, dataWord: dataWord, assetSlot: assetSlot}
+func defineAmount(label string, dataWord int, assetSlot claim.Slot) AmountField {
+	return AmountField{Label: label, DataWord: dataWord, AssetSlot: assetSlot}
 }
 
 var (
-	aaveAmounts = map[string][]amountField{
+	aaveAmounts = map[string][]AmountField{
 		"LiquidationCall": {defineAmount("repaid", 0, claim.Topic2), defineAmount("seized", 1, claim.Topic1)},
 		"Borrow":          {defineAmount("borrowed", 1, claim.Topic1)},
 		"Repay":           {defineAmount("repaid", 0, claim.Topic1)},
@@ -67,7 +67,7 @@ var (
 	}
 
 	// amountFields is keyed by the protocol's name and the event's.
-	amountFields = map[string]map[string][]amountField{
+	amountFields = map[string]map[string][]AmountField{
 		"aave-v1": aaveAmounts, "aave-v2": aaveAmounts, "aave-v3": aaveAmounts, "spark": aaveAmounts,
 		"aave-v4": {
 			"LiquidationCall": {defineAmount("repaid", 2, 0), defineAmount("seized", 7, 0)},
@@ -93,13 +93,13 @@ var (
 		"morpho-midnight":      {"Liquidate": {defineAmount("repaid", 2, 0), defineAmount("seized", 1, claim.Topic2), defineAmount("written off", 6, 0)}},
 		"morpho-optimizers-v2": {"Liquidated": {defineAmount("repaid", 1, 0), defineAmount("seized", 2, 0)}},
 		"morpho-optimizer-v3":  {"Liquidated": {defineAmount("repaid", 0, claim.Topic3), defineAmount("seized", 2, claim.Data0+1)}},
-		"liquity-v1":           {"TroveLiquidated": {{"debt", 0, 0, token{"LUSD", 18}}, {"seized", 1, 0, token{"ETH", 18}}}},
-		"crvusd":               {"Liquidate": {{"debt", 2, 0, token{"crvUSD", 18}}, defineAmount("seized", 0, 0), {"seized", 1, 0, token{"crvUSD", 18}}}},
+		"liquity-v1":           {"TroveLiquidated": {{"debt", 0, 0, Token{"LUSD", 18}}, {"seized", 1, 0, Token{"ETH", 18}}}},
+		"crvusd":               {"Liquidate": {{"debt", 2, 0, Token{"crvUSD", 18}}, defineAmount("seized", 0, 0), {"seized", 1, 0, Token{"crvUSD", 18}}}},
 	}
 )
 
 // tokens has the most borrowed assets of the chains with built-in policies. No address is another asset on another of them.
-var tokens = defineTokens(map[token][]string{
+var tokens = defineTokens(map[Token][]string{
 	{"WETH", 18}: {"0xC02aaA39b223FE8D0A0e5C4F27eAD9083C756Cc2", "0x4200000000000000000000000000000000000006", "0x82aF49447D8a07e3bd95BD0d56f35241523fBab1"},
 	{"USDC", 6}: {
 		"0xA0b86991c6218b36c1d19D4a2e9Eb0cE3606eB48", "0x833589fCD6eDb6E08f4c7C32D4f71b54bdA02913",
@@ -113,8 +113,8 @@ var tokens = defineTokens(map[token][]string{
 	{"wstETH", 18}: {"0x7f39C581F595B53c5cb19bD0b3f8dA6c935E2Ca0"},
 })
 
-func defineTokens(addresses map[token][]string) map[common.Address]token {
-	defined := map[common.Address]token{}
+func defineTokens(addresses map[Token][]string) map[common.Address]Token {
+	defined := map[common.Address]Token{}
 	for asset, texts := range addresses {
 		for _, address := range defineContracts(texts...) {
 			defined[address] = asset
@@ -132,14 +132,14 @@ func DecodeAmounts(event *ledger.Event) (amounts []Amount) {
 		}
 		getDataWord := func(index int) []byte { return event.DataPrefix[index*common.HashLength:][:common.HashLength] }
 		for _, field := range amountFields[protocol.Name][layout.Name()] {
-			amount := Amount{Label: field.label, Value: new(big.Int).SetBytes(getDataWord(field.dataWord))}
-			if field.assetSlot >= claim.Data0 {
-				amount.Asset = common.BytesToAddress(getDataWord(int(field.assetSlot - claim.Data0)))
-			} else if field.assetSlot != 0 {
-				amount.Asset = common.BytesToAddress(event.Topics[field.assetSlot][:])
+			amount := Amount{Label: field.Label, Value: new(big.Int).SetBytes(getDataWord(field.DataWord))}
+			if field.AssetSlot >= claim.Data0 {
+				amount.Asset = common.BytesToAddress(getDataWord(int(field.AssetSlot - claim.Data0)))
+			} else if field.AssetSlot != 0 {
+				amount.Asset = common.BytesToAddress(event.Topics[field.AssetSlot][:])
 			}
-			asset := cmp.Or(field.fixedToken, tokens[amount.Asset])
-			amount.Symbol, amount.Decimals = asset.symbol, asset.decimals
+			asset := cmp.Or(field.FixedToken, tokens[amount.Asset])
+			amount.Symbol, amount.Decimals = asset.Symbol, asset.Decimals
 			amounts = append(amounts, amount)
 		}
 		break

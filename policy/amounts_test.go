@@ -30,9 +30,9 @@ func TestAmountFieldsFitTheDeclarations(t *testing.T) {
 		fields := amountFields[protocol.Name][layout.Name()]
 		require.True(t, len(fields) > 0 || layout.Kind != Liquidation, "%s %s has no amount", protocol.Name, layout.Name())
 		for _, field := range fields {
-			require.Less(t, field.dataWord, min(layout.DataWordCount, ledger.DataPrefixSize/common.HashLength), layout.Signature)
-			require.False(t, layout.AddressSlots.Has(claim.Data0+claim.Slot(field.dataWord)), layout.Signature)
-			require.True(t, field.assetSlot == 0 || layout.AddressSlots.Has(field.assetSlot) && field.assetSlot != layout.BorrowerSlot, layout.Signature)
+			require.Less(t, field.DataWord, min(layout.DataWordCount, ledger.DataPrefixSize/common.HashLength), layout.Signature)
+			require.False(t, layout.AddressSlots.Has(claim.Data0+claim.Slot(field.DataWord)), layout.Signature)
+			require.True(t, field.AssetSlot == 0 || layout.AddressSlots.Has(field.AssetSlot) && field.AssetSlot != layout.BorrowerSlot, layout.Signature)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 func ResolveCertified(message *bcrv1.Policy, filter *claim.Filter) (certificate.Policy, error) {
 	resolved := certificate.Policy{
 		FilterHash: filter.Hash(), FirstHeight: message.GetFirstHeight(), MinBond: message.GetMinBond(), MinWindowMs: message.GetMinWindowMs(),
+		LookbackMs: message.GetLookbackMs(),
 	}
 	switch target := message.GetTarget().(type) {
 	case *bcrv1.Policy_ThroughHeight:

@@ -110,6 +110,7 @@ func (c Catalog) decodePolicy(mappings ...*yaml.Node) (Policy, error) {
 			"include":      &names,
 			"clauses":      &clauseNodes,
 			"first_height": (*decimal)(&policy.FirstHeight),
+			"lookback":     (*lookback)(&policy.Lookback),
 			"min_bond":     (*decimal)(&policy.MinBond),
 			"min_window":   (*duration)(&policy.MinWindow),
 			"max_age":      (*duration)(&policy.MaxAge),
@@ -286,6 +287,29 @@ func (l *lag) UnmarshalYAML(node *yaml.Node) error {
 		return fmt.Errorf("expected a positive duration such as 10s, or off, got %q", node.Value)
 	}
 	return nil
+}
+
+type lookback time.Duration
+
+func (l *lookback) UnmarshalYAML(node *yaml.Node) error {
+	value, err := ParseLookback(node.Value)
+	*l = lookback(value)
+	return err
+}
+
+var minutesPattern = regexp.MustCompile(`^[+\d.]+m$`)
+
+// ParseLookback parses a positive duration as ParseDuration does, or "off" as 0. It refuses minutes alone, because "24m" for
+// 24 months would make a liquidated wallet CLEAN.
+func ParseLookback(text string) (time.Duration, error) {
+	value, err := ParseDuration(text)
+	switch {
+	case strings.EqualFold(text, "off") || text == "false":
+		return 0, nil
+	case err != nil || value == 0 || minutesPattern.MatchString(text):
+		return 0, fmt.Errorf("expected off, or a positive duration such as 731d (24 months), 12h or 30m0s (30 minutes), got %q", text)
+	}
+	return value, nil
 }
 
 type date string

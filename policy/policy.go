@@ -40,8 +40,10 @@ type Policy struct {
 	AllowNonstandard bool
 	// FirstHeight is the height at which coverage must start. Earlier events do not count.
 	FirstHeight uint64
-	MinBond     uint64
-	MinWindow   time.Duration
+	// Lookback, unless 0, also ignores the blocks that are older than the verdict's last covered block by more than this.
+	Lookback  time.Duration
+	MinBond   uint64
+	MinWindow time.Duration
 	// MaxAge is how far the timestamp of the last covered block may be behind the lender's clock.
 	MaxAge time.Duration
 	// MaxLag requires swept claims up to a head that was the registry's latest at most this long ago.
@@ -69,7 +71,7 @@ func (p Policy) ToProtoAtTime(now time.Time) *bcrv1.Policy {
 }
 
 // CheckWindow returns an InvalidArgument error if no wallet can ever be CLEAN under message: a final claim is at least
-// one window old, so its minimum window must be below its maximum age. A fixed target has no maximum age.
+// one window old, so its minimum window must be below its maximum age and its lookback. A fixed target has neither limit.
 func CheckWindow(message *bcrv1.Policy) error {
 	maxAgeMs := message.GetMaxAgeMs()
 	switch message.GetTarget().(type) {
@@ -78,14 +80,18 @@ func CheckWindow(message *bcrv1.Policy) error {
 	case nil:
 		maxAgeMs = cmp.Or(maxAgeMs, uint64(DefaultMaxAge.Milliseconds()))
 	}
-	if maxAgeMs == 0 || message.GetMinWindowMs() < maxAgeMs {
+	key, limitMs := "max_age", maxAgeMs
+	if lookbackMs := message.GetLookbackMs(); lookbackMs != 0 && (limitMs == 0 || lookbackMs < limitMs) {
+		key, limitMs = "lookback", lookbackMs
+	}
+	if limitMs == 0 || message.GetMinWindowMs() < limitMs {
 		return nil
 	}
 	toDuration := func(ms uint64) time.Duration {
 		return time.Duration(min(ms, math.MaxInt64/1_000_000)) * time.Millisecond
 	}
-	return apierror.New(apierror.InvalidArgument, "min_window %s must be below max_age %s: a final claim is at least one window old, so no wallet could be CLEAN",
-		toDuration(message.GetMinWindowMs()), toDuration(maxAgeMs))
+	return apierror.New(apierror.InvalidArgument, "min_window %s must be below %s %s: a final claim is at least one window old, so no wallet could be CLEAN",
+		toDuration(message.GetMinWindowMs()), key, toDuration(limitMs))
 }
 
 // buildProto sends the filter even for a built-in policy, since a replica's version can define it differently.
@@ -95,6 +101,7 @@ func (p Policy) buildProto() *bcrv1.Policy {
 		ChainId:          p.ChainID,
 		AllowNonstandard: p.AllowNonstandard,
 		FirstHeight:      p.FirstHeight,
+		LookbackMs:       uint64((max(p.Lookback, 0) + time.Millisecond - 1).Milliseconds()),
 		MinBond:          p.MinBond,
 		MinWindowMs:      uint64(p.MinWindow.Milliseconds()),
 		MaxLagOff:        p.MaxLag == MaxLagOff,

@@ -79,7 +79,8 @@ func describeCertificate(signed *certificate.Certificate, verdicts []certificate
 	if builtin, found := policy.Chain(signed.ChainID).FindVersion(signed.Policy.FilterHash); found {
 		policyName = builtin.Version
 	}
-	return report, summary, text + fmt.Sprintf("\nPolicy %s\nChain %d, from height %d", policyName, signed.ChainID, signed.Policy.FirstHeight)
+	return report, summary, text + fmt.Sprintf("\nPolicy %s\nChain %d, from height %d%s",
+		policyName, signed.ChainID, signed.Policy.FirstHeight, display.FormatLookbackSuffix(signed.Policy.LookbackMs))
 }
 
 func formatCertifiedVerdict(verdict certificate.Verdict) string {

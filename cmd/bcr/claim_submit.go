@@ -52,6 +52,7 @@ becomes several claims, each with its own bond. Run the command again to renew t
 	flags.bindGateways(command)
 	flags.bindKey(command)
 	flags.bindPolicy(command)
+	flags.bindLookback(command)
 	command.Flags().StringVar(&flags.wallet, "wallet", "", "`address` that the claims are about (default: the key's)")
 	command.Flags().Uint64Var(&flags.throughHeight, "through-height", 0, "last `height` to cover (default: the attested head)")
 	command.Flags().Uint64Var(&flags.bond, "bond", 0, "`amount` to bond on each claim (default: the policy's minimum, or the registry's for the claim's size)")
@@ -152,6 +153,7 @@ func waitForSeries(ctx context.Context, registry *client.Client, history client.
 		Filter: history.Filter.ToEncodedProto(), ChainId: state.GetSource().GetChainId(), AllowNonstandard: true,
 		MinBond: cmp.Or(history.Bond, history.MinBond), MinWindowMs: cmp.Or(history.WindowMs, history.MinWindowMs),
 		FirstHeight: max(history.FirstHeight, state.GetSource().GetFirstHeight()),
+		LookbackMs:  history.LookbackMs,
 		Target:      &bcrv1.Policy_ThroughHeight{ThroughHeight: *history.ThroughHeight},
 	}}
 	for backoff := (wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
@@ -176,6 +178,7 @@ func (f *submitFlags) buildHistory(command *cobra.Command, registry *client.Clie
 		Wallet:      wallet,
 		Filter:      lenderPolicy.Filter,
 		FirstHeight: lenderPolicy.FirstHeight,
+		LookbackMs:  lenderPolicy.ToReport().GetLookbackMs(),
 		MinBond:     lenderPolicy.MinBond,
 		MinWindowMs: uint64(lenderPolicy.MinWindow.Milliseconds()),
 

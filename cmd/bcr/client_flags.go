@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
@@ -77,10 +79,12 @@ func (f *clientFlags) resolveAddress(registry *client.Client, name, text string)
 	return account.Address(), nil
 }
 
-// policyFlags name a policy and override its first height.
+// policyFlags name a policy and override where its history starts.
 type policyFlags struct {
 	nameOrPath  string
 	firstHeight uint64
+	// lookback is nil without --lookback.
+	lookback *time.Duration
 	// required is set by loadRequirements.
 	required *policy.Requirements
 }
@@ -88,6 +92,21 @@ type policyFlags struct {
 func (f *policyFlags) bindPolicy(command *cobra.Command) {
 	command.Flags().StringVar(&f.nameOrPath, "policy", policy.NeverLiquidated, "a built-in policy's name, or a policy `file`")
 	command.Flags().Uint64Var(&f.firstHeight, "first-height", 0, "`height` at which coverage starts (default: the policy's)")
+}
+
+func (f *policyFlags) bindLookback(command *cobra.Command) {
+	command.Flags().Func("lookback", "count only this `duration` before the last covered block, as in 731d; off counts all (default: the policy's)",
+		func(text string) error {
+			lookback, err := policy.ParseLookback(text)
+			f.lookback = &lookback
+			return err
+		})
+}
+
+func (f *policyFlags) overrideLookback(lenderPolicy *policy.Policy) {
+	if f.lookback != nil {
+		lenderPolicy.Lookback = *f.lookback
+	}
 }
 
 // loadRequirements reads --policy once, since the file may be a pipe.
@@ -114,6 +133,7 @@ func (f *policyFlags) resolvePolicy(command *cobra.Command, registryID common.Ha
 	}
 	resolved, err := required.Resolve(registryID, catalog)
 	overrideIfSet(command, "first-height", &resolved.FirstHeight, f.firstHeight)
+	f.overrideLookback(&resolved)
 	return resolved, err
 }
 

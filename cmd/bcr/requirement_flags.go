@@ -24,6 +24,7 @@ type requirementFlags struct {
 // bindClaimRequirement binds the flags that do not concern the age of coverage.
 func (f *requirementFlags) bindClaimRequirement(command *cobra.Command) {
 	f.bindPolicy(command)
+	f.bindLookback(command)
 	command.Flags().Uint64Var(&f.minBond, "min-bond", 0, "ignore claims with a bond below this `amount` (default: the policy's)")
 	command.Flags().DurationVar(&f.minWindow, "min-window", 0, "ignore claims with a window below this `duration` (default: the policy's)")
 	command.Flags().Uint64Var(&f.throughHeight, "through-height", 0, "ask about the past: final claims must reach this `height`, and need go no further")
@@ -61,6 +62,7 @@ func (f *requirementFlags) applyOverrides(command *cobra.Command, lenderPolicy *
 	case command.Flags().Changed("max-head-age") && f.maxHeadAge <= 0:
 		return fmt.Errorf("--max-head-age must be a positive duration, got %s", f.maxHeadAge)
 	}
+	f.overrideLookback(lenderPolicy)
 	overrideIfSet(command, "min-bond", &lenderPolicy.MinBond, f.minBond)
 	overrideIfSet(command, "min-window", &lenderPolicy.MinWindow, f.minWindow)
 	overrideIfSet(command, "max-age", &lenderPolicy.MaxAge, f.maxAge)

@@ -125,7 +125,8 @@ func (f *verdictFlags) printVerdicts(command *cobra.Command, registry *client.Cl
 		return err
 	}
 	eventTimestamp := fetchEventTimestamp(command.Context(), registry, response.GetVerdict().GetEvent())
-	if err := printResult(command, response, display.FormatVerdict(response, cmp.Or(lenderPolicy.Version, lenderPolicy.Name)+f.connection.formatChainSuffix(), eventTimestamp)); err != nil {
+	suffix := f.connection.formatChainSuffix() + display.FormatLookbackSuffix(requirement.GetLookbackMs())
+	if err := printResult(command, response, display.FormatVerdict(response, cmp.Or(lenderPolicy.Version, lenderPolicy.Name)+suffix, eventTimestamp)); err != nil {
 		return err
 	}
 	return requireClean(response.GetVerdict().GetKind())

@@ -6,12 +6,14 @@ const scope = "bytes32 sourceId,uint64 fromHeight,uint64 throughHeight,bool hasS
 const statement =
   "bytes32 registryId,uint64 registryEpoch,uint64 attestorEpoch,uint64 chainId,bytes32 signerSet,bytes32 policyHash";
 
+const policy =
+  "bytes32 filterHash,uint64 firstHeight,uint64 minBond,uint64 minWindowMs," +
+  "uint64 maxAgeMs,uint64 maxLagMs,uint64 maxHeadAgeMs,uint64 throughHeight";
+
 const fieldsByType = {
   Claim: `${authorization},${scope},uint64 bond,uint64 windowMs,uint32 memberCount,bytes32 membersRoot`,
   Transfer: `${authorization},address recipient,uint64 amount`,
-  Policy:
-    "bytes32 filterHash,uint64 firstHeight,uint64 minBond,uint64 minWindowMs," +
-    "uint64 maxAgeMs,uint64 maxLagMs,uint64 maxHeadAgeMs,uint64 throughHeight",
+  Policy: policy,
   SignerSet: "uint64 sequence,address[] signers",
   Succession: "bytes32 registryId,bytes32 previousSet,bytes32 nextSet",
   Verdict: `${statement},address wallet,uint8 kind,uint64 finalHeight,uint64 sweptHeight,uint64 sweptTimestamp`,
@@ -29,7 +31,8 @@ export interface TypedData {
 
 /** values may have more fields than primaryType. */
 export function buildTypedData(primaryType: TypeName, values: Record<string, unknown>): TypedData {
-  const fields = parseAbiParameters(fieldsByType[primaryType]) as readonly TypedDataParameter[];
+  const lookbackField = primaryType === "Policy" && values.lookbackMs ? ",uint64 lookbackMs" : "";
+  const fields = parseAbiParameters(fieldsByType[primaryType] + lookbackField) as readonly TypedDataParameter[];
   const message = Object.fromEntries(fields.map(({ name }) => [name, values[name]]));
   return { domain: { name: "bcr", version: "1" }, types: { [primaryType]: fields }, primaryType, message };
 }

@@ -7,6 +7,7 @@ export type { RequiredChain } from "./combined-rule.js";
 export * from "./covering.js";
 export type { TypedData } from "./eip712.js";
 export { RegistryError } from "./errors.js";
+export * from "./events.js";
 export type { FailoverOptions, RetryOptions } from "./failover.js";
 export type { FollowOptions } from "./follow.js";
 export * from "./generated/bcr/v1/certificate_pb.js";
@@ -23,8 +24,6 @@ export type { Members } from "./members.js";
 export type { ClaimPlan, ClaimTerms, CoverageMinimums, PreparedClaim, Source } from "./plan.js";
 export {
   getBuiltinPolicy,
-  getEventMark,
-  getEventName,
   getPolicyDate,
   hashFilter,
   listBuiltinPolicies,

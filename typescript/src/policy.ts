@@ -2,8 +2,8 @@ import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { concat, getAddress, type Hex, hexToBytes, isHash, numberToHex, sha256 } from "viem";
 import { RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
-import { EventMark, type GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
-import type { Clause, Event, Filter } from "./generated/bcr/v1/types_pb.js";
+import type { GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
+import type { Clause, Filter } from "./generated/bcr/v1/types_pb.js";
 import { type Policy, PolicySchema } from "./generated/bcr/v1/verdict_pb.js";
 import { catalog } from "./generated/catalog.js";
 
@@ -65,20 +65,6 @@ export function applyLocalClock(policy: Policy): Policy {
 
 export function getUnixTime(): bigint {
   return BigInt(Math.floor(Date.now() / 1000));
-}
-
-/** Returns a name such as "Aave v2 LiquidationCall" for an event of a built-in policy. */
-export function getEventName(event: Event): string | undefined {
-  return catalog.eventNames[`${event.contract} ${event.topics[0]}`];
-}
-
-/** Returns the mark that GetHistory gives event, for an event from elsewhere. */
-export function getEventMark(event: Event): EventMark {
-  const { topics, dataPrefix } = event;
-  const name = getEventName(event);
-  if (name === "Compound v2 RepayBorrow" && dataPrefix.slice(2, 66) !== dataPrefix.slice(66, 130))
-    return EventMark.THIRD_PARTY_PAYMENT;
-  return name === "crvUSD Liquidate" && topics[1] === topics[2] ? EventMark.SELF_LIQUIDATION : EventMark.UNSPECIFIED;
 }
 
 export function hashFilter(filter: Filter | undefined): Hex {

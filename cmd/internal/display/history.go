@@ -17,6 +17,7 @@ func FormatHistory(history *bcrv1.GetHistoryResponse, wallet, policyName string)
 	rows.addRow("Wallet\t%s", wallet)
 	rows.addRow("Policy\t%s", policyName)
 	rows.addRow("Commit index\t%d", history.GetCommitIndex())
+	rows.addRow("First height\t%d", history.GetFirstHeight())
 	var ranges []string
 	for _, heights := range history.GetCompleteRanges() {
 		ranges = append(ranges, formatHeights(heights))

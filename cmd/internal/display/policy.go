@@ -58,6 +58,9 @@ func FormatPolicy(lenderPolicy policy.Policy) string {
 	}
 	rows.addRow("Filter\t%s, hash %s", formatCount(int(report.GetTermCount()), "term"), report.GetFilterHash())
 	rows.addRow("First height\t%d", report.GetFirstHeight())
+	if report.GetLookbackMs() != 0 {
+		rows.addRow("Lookback\t%s", formatLookback(report.GetLookbackMs()))
+	}
 	rows.addRow("Minimum bond\t%d", report.GetMinBond())
 	rows.addRow("Minimum window\t%s", formatMilliseconds(report.GetMinWindowMs()))
 	rows.addRow("Maximum age\t%s", formatMilliseconds(report.GetMaxAgeMs()))
@@ -74,6 +77,21 @@ func FormatPolicy(lenderPolicy policy.Policy) string {
 		}
 	}
 	return rows.String()
+}
+
+func formatLookback(lookbackMs uint64) string {
+	if dayMs := uint64(24 * 3_600_000); lookbackMs%dayMs == 0 {
+		return formatCount(int(lookbackMs/dayMs), "day")
+	}
+	return formatMilliseconds(lookbackMs)
+}
+
+// FormatLookbackSuffix returns what follows a policy's name if it has a lookback.
+func FormatLookbackSuffix(lookbackMs uint64) string {
+	if lookbackMs == 0 {
+		return ""
+	}
+	return ", with a lookback of " + formatLookback(lookbackMs)
 }
 
 // FormatPolicyCheck lists the events of each term, and then the unlisted contracts.

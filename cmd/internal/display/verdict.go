@@ -57,6 +57,9 @@ func (t *table) addReason(verdict *bcrv1.Verdict) {
 // addEvidence adds what verdict rests on, or what it lacks.
 func (t *table) addEvidence(verdict *bcrv1.Verdict, commitIndex, eventTimestamp uint64) {
 	t.addReason(verdict)
+	if verdict.GetLookbackHeight() != 0 {
+		t.addRow("Lookback\tfrom height %d; the verdict says nothing about earlier blocks", verdict.GetLookbackHeight())
+	}
 	if coverage := verdict.GetCoverage(); coverage != nil {
 		t.addCoverage(coverage)
 	}

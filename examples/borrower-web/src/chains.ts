@@ -43,12 +43,17 @@ export class ChainMonitor {
   /** A registry that has no built-in policy of that name refuses it, and its part is then UNKNOWN. */
   #selectPolicy(selected: Policy, chainId: bigint): Policy {
     if (selected.chainId === chainId) return selected;
-    const { name, minBond, minWindowMs } = selected;
+    const { name, minBond, minWindowMs, lookbackMs } = selected;
     const custom = this.customPolicies.find(
       (policy) => policy.name === name && (policy.chainId === chainId || policy.chainId === 0n),
     );
     if (!custom) return { ...selected, builtin: name, filter: undefined, filterHash: "", chainId, firstHeight: 0n };
-    return { ...custom, minBond: getLarger(custom.minBond, minBond), minWindowMs: getLarger(custom.minWindowMs, minWindowMs) };
+    return {
+      ...custom,
+      lookbackMs: lookbackMs || custom.lookbackMs,
+      minBond: getLarger(custom.minBond, minBond),
+      minWindowMs: getLarger(custom.minWindowMs, minWindowMs),
+    };
   }
 }
 

@@ -35,11 +35,12 @@ const maxOpenClaimCount = 20;
 const maxHeightsPerRequest = 256;
 const defaultMaxAgeMs = 86_400_000n;
 const bondPattern = /^\d{1,19}$/;
+const lookbackPattern = /^(\d{1,5}(\.\d+)?)?$/;
 const defaultPolicyName = "never-liquidated";
 /** The value of the windowMs field that requires only the policy's minimum. */
 export const policyWindowValue = "policy";
 
-export type Fields = Record<"policy" | "wallet" | "bond" | "windowMs", string>;
+export type Fields = Record<"policy" | "wallet" | "bond" | "windowMs" | "lookbackDays", string>;
 
 /** What the registry holds about the selected wallet and policy. */
 export interface Status {
@@ -88,7 +89,7 @@ export class Session {
   policies: Policy[] = [];
   limits?: Limits;
   account?: Account;
-  fields: Fields = { policy: "", wallet: "", bond: "1000", windowMs: "" };
+  fields: Fields = { policy: "", wallet: "", bond: "1000", windowMs: "", lookbackDays: "" };
   review?: Review;
   status?: Status;
   /** Describes the running action; empty if there is none. */
@@ -111,8 +112,12 @@ export class Session {
     this.chains = config.chains && new ChainMonitor(config.chains, config.policies, onChange);
   }
 
+  /** The selected policy, with the lookback of the form if that has one. */
   get policy(): Policy {
-    return this.policies.find(({ name }) => name === this.fields.policy) ?? this.policies[0];
+    const selected = this.policies.find(({ name }) => name === this.fields.policy) ?? this.policies[0];
+    const { lookbackDays } = this.fields;
+    if (!lookbackDays || !lookbackPattern.test(lookbackDays)) return selected;
+    return { ...selected, lookbackMs: BigInt(Math.ceil(Number(lookbackDays) * 86_400_000)) };
   }
 
   /** Reports whether the policy can require windowMs: a longer claim exceeds its max_age by the time that it is final. */
@@ -233,6 +238,7 @@ export class Session {
       if (!isAddress(wallet))
         throw new Error("The wallet must be 0x and 40 hex digits, with a valid checksum if it has capitals.");
       if (!bondPattern.test(bond)) throw new Error("The bond must be a whole number, such as 1000.");
+      if (!lookbackPattern.test(this.fields.lookbackDays)) throw new Error("The lookback must be a number of days, such as 731.");
       localStorage.setItem(account.signer.address, JSON.stringify(this.fields));
       // The plan has the window that the form displayed. If the current limits refuse it, the form then offers those.
       const request = { wallet, policy: this.policy, bond: BigInt(bond), windowMs: this.windowMs };

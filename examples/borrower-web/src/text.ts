@@ -2,8 +2,10 @@
 import {
   type Claim,
   ClaimStatus,
+  decodeAmounts,
   type Event,
   EventMark,
+  formatEventAmount,
   getEventMark,
   getEventName,
   Reason,
@@ -90,7 +92,8 @@ const markSuffixes: Record<EventMark, string> = {
 export function describeEvent(event?: Event): string {
   if (!event) return "an event";
   const name = getEventName(event) ?? `event ${event.topics[0]?.slice(0, 10)}… of ${event.contract}`;
-  return `${name} in block ${formatNumber(event.position?.height)}${markSuffixes[getEventMark(event)]}`;
+  const amounts = decodeAmounts(event).map(formatEventAmount).join(", ");
+  return `${name} in block ${formatNumber(event.position?.height)}${markSuffixes[getEventMark(event)]}${amounts && `: ${amounts}`}`;
 }
 
 const verdictDetails: Partial<Record<VerdictReason, string>> = {
@@ -98,18 +101,21 @@ const verdictDetails: Partial<Record<VerdictReason, string>> = {
   [VerdictReason.TAIL_UNSWEPT]: "The watchers have not checked the latest blocks yet. You need to do nothing.",
   [VerdictReason.TAIL_UNCLAIMED]:
     "Recent blocks have no claim under this policy. You can claim them once your history is final, but only the registry's operator can keep them covered.",
+  [VerdictReason.LOOKBACK_PRECEDES_SOURCE]:
+    "The policy's lookback starts before the registry's first block, so no claim can meet it.",
   [VerdictReason.FROZEN]:
     "The registry is frozen until its operator resolves conflicting chain data. Open claims wait until then.",
 };
 
 export function summarizeVerdict(
-  { kind, reason, event, sweptHeight, sweptTimestamp, finalHeight }: Verdict,
+  { kind, reason, event, sweptHeight, sweptTimestamp, finalHeight, lookbackHeight }: Verdict,
   policyName: string,
   hasOpenClaim: boolean,
 ): Summary {
   if (kind === VerdictKind.CLEAN) {
     const age = formatDuration(BigInt(Date.now()) - sweptTimestamp * 1000n);
-    const detail = `Lenders see no event of this policy through block ${formatNumber(sweptHeight ?? finalHeight)}, which is ${age} old.`;
+    const start = lookbackHeight ? ` from block ${formatNumber(lookbackHeight)}` : "";
+    const detail = `Lenders see no event of this policy${start} through block ${formatNumber(sweptHeight ?? finalHeight)}, which is ${age} old.`;
     return { title: "CLEAN", detail, className: "success" };
   }
   if (kind === VerdictKind.EVENTS_FOUND) {

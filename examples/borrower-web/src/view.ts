@@ -82,14 +82,14 @@ function renderStatus(session: Session) {
 }
 
 function renderVerdict(session: Session, { requirements, verdict, claims, otherWalletClaims, balance }: Status) {
-  const { name, minBond, minWindowMs } = requirements;
+  const { name, minBond, minWindowMs, lookbackMs } = requirements;
   const hasOpenClaim = claims.some(({ status }) => status === ClaimStatus.OPEN);
   const { title, detail, className } = summarizeVerdict(verdict, name, hasOpenClaim);
   const { unit } = session.config;
   return html`
     <h2 aria-live="polite">Verdict${session.chains ? ` on ${session.config.chainName}` : ""}: <span class=${className}>${title}</span></h2>
     <p>${detail}</p>
-    <small>${name}, bond ≥ ${formatAmount(minBond, unit)}, ${minWindowMs > 0n ? `window ≥ ${formatDuration(minWindowMs)}` : "any window"}, wallet ${verdict.wallet}</small>
+    <small>${name}, bond ≥ ${formatAmount(minBond, unit)}, ${minWindowMs > 0n ? `window ≥ ${formatDuration(minWindowMs)}` : "any window"}${lookbackMs ? `, last ${formatDuration(lookbackMs)}` : ""}, wallet ${verdict.wallet}</small>
     ${[...claims.toReversed(), ...otherWalletClaims].map((claim) => renderClaim(session, claim, verdict))}
     <article>Your balance: ${formatAmount(balance.available, unit)} available, ${formatAmount(balance.escrowed, unit)} locked.</article>`;
 }
@@ -141,7 +141,10 @@ function renderForm(session: Session, account: Account) {
               </select>
             </label>
           </div>
-          <small>Ask your lender which policy, bond and window it requires.</small>
+          <label>Lookback in days (optional)
+            <input name="lookbackDays" .value=${fields.lookbackDays} inputmode="decimal" autocomplete="off">
+          </label>
+          <small>Ask your lender which policy, bond, window and lookback it requires.</small>
           <button class="primary">Review</button>
         </fieldset>
       </form>
@@ -196,8 +199,10 @@ function renderExistingState({ status: { verdict, claims }, otherClaims }: Revie
     ...claims.filter(({ status }) => status === ClaimStatus.OPEN).map((sealed) => describeOpenClaim("Your", sealed)),
     ...otherClaims.map((sealed) => describeOpenClaim("Another account's", sealed)),
   ];
-  if (verdict.event)
-    warnings.push(`Lenders already see EVENTS FOUND: ${describeEvent(verdict.event)}. No claim can make this wallet CLEAN.`);
+  const consequence = verdict.lookbackHeight
+    ? "It counts until it has left the lookback."
+    : "No claim can make this wallet CLEAN.";
+  if (verdict.event) warnings.push(`Lenders already see EVENTS FOUND: ${describeEvent(verdict.event)}. ${consequence}`);
   return warnings.map((warning) => html`<p class="warning">${warning}</p>`);
 }
 

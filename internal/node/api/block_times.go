@@ -8,6 +8,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -51,4 +53,16 @@ func (s *readService) GetBlockTimes(ctx context.Context, request *bcrv1.GetBlock
 		response.FoundHeight = new(firstHeight + uint64(index))
 	}
 	return response, err
+}
+
+// loadEvaluatedBlockTimes implements verdict.BlockTimesLoader. It releases the evaluation's worker while it waits for the header.
+func (s *readService) loadEvaluatedBlockTimes(ctx context.Context, view *registry.View, height uint64) (verdict.BlockTimes, error) {
+	headers, err := s.config.Headers.GetViewWithHeight(height)
+	if err != nil {
+		refusal := ctx.Value(suspenderKey{}).(admission.Suspender)(func() { headers, err = s.config.Headers.WaitForHeight(ctx, height) })
+		if err := cmp.Or(refusal, err); err != nil {
+			return nil, err
+		}
+	}
+	return headers, headers.CheckUnfreezeCount(len(view.LastGoodHeights()))
 }

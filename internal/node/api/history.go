@@ -23,7 +23,7 @@ const (
 	maxTokenBytes = 32 * maxHistoryRanges
 	// Tokens without a version began with a big-endian height, which is invalid if it begins with this byte. So replicas of
 	// either format refuse the other's tokens.
-	tokenVersion = 0xf1
+	tokenVersion = 0xf2
 )
 
 // GetHistory implements RegistryService.
@@ -60,9 +60,10 @@ func (s *readService) GetHistory(ctx context.Context, request *bcrv1.GetHistoryR
 	if page.HasMissedEvents {
 		ranges = nil
 	}
+	response.FirstHeight = page.FirstHeight
 	// An earlier page can be older than the coverage, so its ranges must agree.
 	response.CompleteRanges, response.Complete = ranges, page.TargetHeight != nil && len(ranges) > 0 &&
-		ranges[0].GetFromHeight() == policy.FirstHeight && ranges[0].GetThroughHeight() >= *page.TargetHeight
+		ranges[0].GetFromHeight() == page.FirstHeight && ranges[0].GetThroughHeight() >= *page.TargetHeight
 	if page.Next != nil {
 		response.NextPageToken, err = encodeHistoryToken(*page.Next, response)
 	}
@@ -120,7 +121,7 @@ func decodeHistoryToken(token []byte) (start verdict.HistoryCursor, totals *bcrv
 	}
 	token, hasVersion := bytes.CutPrefix(token, []byte{tokenVersion})
 	cursorBytes, err := binary.Decode(token, binary.BigEndian, &start)
-	if !hasVersion || err != nil || len(token) > maxTokenBytes || start.Height > ledger.MaxHeight || proto.Unmarshal(token[cursorBytes:], totals) != nil {
+	if !hasVersion || err != nil || len(token) > maxTokenBytes || max(start.Height, start.FirstHeight) > ledger.MaxHeight || proto.Unmarshal(token[cursorBytes:], totals) != nil {
 		return start, nil, apierror.New(apierror.InvalidArgument,
 			"page_token is not the next_page_token of a GetHistory response of this release: read the history from its first page")
 	}

@@ -38,7 +38,6 @@ func (s *readService) preparePlan(request *bcrv1.PlanClaimsRequest) (preparedRea
 			}
 			return s.verdicts.PlanClaims(ctx, view, &verdict.PlanRequest{
 				PlanClaimsRequest: request, Subject: wallet, Claimant: account, Required: policy,
-				GetTimestamp:  func(height uint64) (uint64, error) { return s.getEvaluatedTimestamp(ctx, height) },
 				ReserveMemory: func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) },
 			}, now)
 		})
@@ -55,16 +54,4 @@ func (s *readService) describeSigningContext(view *registry.View) *bcrv1.Signing
 		RegistryId: s.config.Genesis.RegistryID.Hex(), RegistryEpoch: view.Epoch(), ClockMs: uint64(view.ClockMs()), SourceId: view.Source().ID.Hex(),
 		CheckpointEpoch: checkpoint.AttestorEpoch, AttestorEpoch: view.Attestors().Epoch, ClaimCount: uint64(view.LastSequence()), Limits: view.Limits().ToProto(),
 	}
-}
-
-// getEvaluatedTimestamp returns the timestamp of an attested block. It releases the evaluation's worker while it waits for the header.
-func (s *readService) getEvaluatedTimestamp(ctx context.Context, height uint64) (uint64, error) {
-	headers, err := s.config.Headers.GetViewWithHeight(height)
-	if err != nil {
-		refusal := ctx.Value(suspenderKey{}).(admission.Suspender)(func() { headers, err = s.config.Headers.WaitForHeight(ctx, height) })
-		if err := cmp.Or(refusal, err); err != nil {
-			return 0, err
-		}
-	}
-	return headers.GetTimestamp(height)
 }

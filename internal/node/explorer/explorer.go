@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/genesis"
-	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -68,26 +67,18 @@ func serveAsset(response http.ResponseWriter, request *http.Request, name string
 	http.ServeFileFS(response, request, assets, "assets/"+name)
 }
 
-// catalog gives the pages the built-in policies of a chain, and the names of the listed protocols' events.
+// catalog gives the pages the built-in policies of a chain, and the table of the listed protocols' events.
 type catalog struct {
 	Policies []*bcrv1.Policy `json:"policies"`
-	// EventNames is keyed by contract and topic 0, joined by a space.
-	EventNames map[string]string `json:"eventNames"`
+	policy.EventTable
 }
 
 func buildCatalog(builtins policy.Catalog) catalog {
-	result := catalog{Policies: []*bcrv1.Policy{}, EventNames: make(map[string]string)}
+	result := catalog{Policies: []*bcrv1.Policy{}, EventTable: policy.BuildEventTable()}
 	for _, builtin := range builtins.ListBuiltins() {
 		result.Policies = append(result.Policies, &bcrv1.Policy{
 			Name: builtin.Name, Description: builtin.Description, Date: builtin.Date, Exclusions: builtin.Exclusions, Filter: builtin.Filter.ToProto(),
 		})
-	}
-	for _, protocol := range builtins.Chain.ListProtocols() {
-		for _, contract := range protocol.Contracts {
-			for _, event := range protocol.Events {
-				result.EventNames[hexfield.FormatAddress(contract)+" "+event.Topic0.Hex()] = policy.NameEvent(contract, event.Topic0)
-			}
-		}
 	}
 	return result
 }

@@ -18,11 +18,14 @@ type cohortKey struct {
 	// hasLaterClaims reports that a claim on the wallet may lie beyond a frontier. Any other frontier moves only with the series.
 	hasLaterClaims  [layerCount]bool
 	coversDataSlots bool
+	lookbackKey
 }
 
 // cohort stands for the monitored wallets with one key at one view.
 type cohort struct {
 	outcome
+	// startHeight is that of the key's start.
+	startHeight uint64
 	// expiry is nil unless the outcome depends on the deadlines of each wallet's open claims.
 	expiry *cohortExpiry
 	// successor is the cohort of these wallets at the next view, or nil if each needs a search.
@@ -44,16 +47,21 @@ type sharedState struct {
 	commitIndex   registry.CommitIndex
 	series        []registry.SeriesCoverage
 	sweptSequence registry.Sequence
+	// These are those of the policy's lookback, if it has one.
+	latestStart lookbackStart
+	minHeight   uint64
 }
 
 // sharedProgress is the difference between two sharedStates.
 type sharedProgress struct {
 	// previousIndex and currentIndex are the commit indexes of the two states.
 	previousIndex, currentIndex registry.CommitIndex
-	// hasLoss reports that any wallet may have lost coverage or events.
+	// hasLoss reports that any wallet may have lost coverage or events, or have older events that count.
 	hasLoss bool
 	// hasSweep reports that more claims on wallets are swept.
 	hasSweep bool
+	// hasNewStart reports that the latest start of the lookback differs.
+	hasNewStart bool
 	// hasSeriesDeadlineChange reports that the LastOpen of a series differs.
 	hasSeriesDeadlineChange bool
 	// lostHeight is the lowest height at which a series lost a stage, or math.MaxUint64.
@@ -62,7 +70,11 @@ type sharedProgress struct {
 	gains [registry.StageFinal + 1][]heightRange
 }
 
-func loadSharedState(view *registry.View) (shared sharedState, err error) {
+func (e *evaluation) loadSharedState() (shared sharedState, err error) {
+	view := e.view
+	if e.lookback != nil {
+		shared.latestStart, shared.minHeight = e.lookback.latest, e.lookback.minHeight
+	}
 	shared.lineage, shared.commitIndex = view.GetLineage(), view.CommitIndex()
 	if shared.series, err = view.ListSeriesCoverage(); err == nil {
 		shared.sweptSequence, err = view.GetSweptSequence()
@@ -73,9 +85,11 @@ func loadSharedState(view *registry.View) (shared sharedState, err error) {
 func (s *sharedState) compareWith(previous *sharedState) sharedProgress {
 	progress := sharedProgress{
 		previousIndex: previous.commitIndex, currentIndex: s.commitIndex,
-		hasLoss:    s.lineage != previous.lineage || s.sweptSequence < previous.sweptSequence, // New watchers withdraw the sweep.
-		lostHeight: math.MaxUint64,
-		hasSweep:   s.sweptSequence > previous.sweptSequence,
+		// New watchers withdraw the sweep.
+		hasLoss:     s.lineage != previous.lineage || s.sweptSequence < previous.sweptSequence || s.minHeight < previous.minHeight,
+		lostHeight:  math.MaxUint64,
+		hasSweep:    s.sweptSequence > previous.sweptSequence,
+		hasNewStart: s.latestStart != previous.latestStart,
 	}
 	for i := range s.series {
 		var previousRanges []registry.SeriesRange
@@ -139,6 +153,9 @@ func (e *evaluation) findCohortKey(wallet common.Address) (cohortKey, error) {
 		return cohortKey{}, err
 	}
 	key := cohortKey{frontiers: frontiers, coversDataSlots: claim.IsIndexedInData(&wallet)}
+	if key.lookbackKey, err = e.getLookbackKey(); err != nil {
+		return cohortKey{}, err
+	}
 	// No entry names a wallet when its claim is swept, so sweptLayer must reckon with the claims of tailLayer.
 	for selected, superset := range [layerCount]layer{finalLayer, claimedLayer, tailLayer, tailLayer} {
 		key.hasLaterClaims[selected] = e.layerSearches[superset].claimsEndHeight > frontiers[selected].nextHeight
@@ -146,11 +163,11 @@ func (e *evaluation) findCohortKey(wallet common.Address) (cohortKey, error) {
 	return key, nil
 }
 
-// joinCohort returns the cohort with key, which it adds to cohorts if necessary. The series of key must be selected.
+// joinCohort returns the cohort with key, which it adds to cohorts if necessary. The series and the start of key must be selected.
 func (e *evaluation) joinCohort(cohorts map[cohortKey]*cohort, key cohortKey) *cohort {
 	joined := cohorts[key]
 	if joined == nil {
-		joined = &cohort{outcome: e.decideCohortOutcome(&key.frontiers)}
+		joined = &cohort{outcome: e.decideCohortOutcome(&key.frontiers), startHeight: key.start.height}
 		if frontiers := key.frontiers; e.dependsOnDeadlines(&frontiers) {
 			frontiers[claimedLayer] = frontiers[finalLayer]
 			joined.expiry = &cohortExpiry{key.frontiers.getHistory(), e.decideCohortOutcome(&frontiers)}
@@ -169,9 +186,13 @@ func (e *evaluation) decideCohortOutcome(frontiers *frontierSet) outcome {
 // advanceCohorts sets the successor of each of previous, and returns the successors.
 func (e *evaluation) advanceCohorts(previous map[cohortKey]*cohort, progress *sharedProgress) (map[cohortKey]*cohort, error) {
 	successors := make(map[cohortKey]*cohort, len(previous))
+	advanceKey := e.advanceKey
+	if e.lookback != nil {
+		advanceKey = e.advanceLookbackKey
+	}
 	for key, advanced := range previous {
 		advanced.successor, advanced.isSuccessorLowerBound = nil, progress.mayExtendClaims(&key)
-		isKnown, err := e.advanceKey(&key, progress)
+		isKnown, err := advanceKey(&key, progress)
 		if err != nil {
 			return nil, err
 		}

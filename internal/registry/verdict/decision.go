@@ -58,6 +58,8 @@ func (e *evaluation) decideOutcome(frontiers *frontierSet) outcome {
 	switch {
 	case head.isRefused():
 		return explainReason(head.refusal)
+	case e.start.precedesSource:
+		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_LOOKBACK_PRECEDES_SOURCE)
 	case e.policy.isInFuture(swept):
 		return explainReason(bcrv1.VerdictReason_VERDICT_REASON_HEAD_IN_FUTURE)
 	case hasHistory && hasTail && head.isConfirmed(swept):

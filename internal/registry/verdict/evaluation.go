@@ -71,6 +71,11 @@ type evaluation struct {
 	query    registry.EventQuery
 	// head is unset unless the evaluation decides verdicts.
 	head requiredHead
+	// lookback is nil, and start and eventEndHeight are zero, unless the policy has one. eventEndHeight is above the latest event
+	// that findEvent has seen, even if that precedes start.
+	lookback       *lookback
+	start          lookbackStart
+	eventEndHeight uint64
 
 	yield     func() error
 	workCount int
@@ -101,11 +106,18 @@ func (e *Evaluator) beginEvaluation(ctx context.Context, view *registry.View, re
 		return nil, err
 	}
 	buffers := bufferPool.Get().(*evaluationBuffers)
-	return &evaluation{
+	run := &evaluation{
 		Evaluator: e, view: view, policy: required, reader: reader, allTerms: newFullTermSet(len(required.Filter.Terms())),
 		query: e.getEventQuery(required.Filter), yield: getYield(ctx), series: e.lastSeries.Load(),
 		isUnlimited: func() bool { return ctx.Value(unlimitedKey{}) != nil }, evaluationBuffers: buffers, walletSpans: buffers.spanBuffer[:0],
-	}, nil
+	}
+	if required.Lookback != 0 {
+		if err := run.beginLookback(ctx); err != nil {
+			run.releaseResources()
+			return nil, err
+		}
+	}
+	return run, nil
 }
 
 func (e *Evaluator) getEventQuery(filter *claim.Filter) registry.EventQuery {
@@ -136,15 +148,22 @@ func (e *evaluation) recordWork(unitCount int) error {
 
 // findEvent selects wallet in the reader, and returns its latest proven event that the policy matches, or nil.
 func (e *evaluation) findEvent(ctx context.Context, wallet common.Address) (*registry.ProvenEvent, error) {
+	if e.lookback != nil {
+		return e.findEventInLookback(ctx, wallet)
+	}
+	return e.findEventFrom(ctx, wallet, e.policy.FirstHeight)
+}
+
+func (e *evaluation) findEventFrom(ctx context.Context, wallet common.Address, firstHeight uint64) (*registry.ProvenEvent, error) {
 	if err := e.recordWork(workPerYield / 16); err != nil {
 		return nil, err
 	}
 	e.reader.SelectWallet(wallet)
-	proven, hasRevokedMatch, err := e.reader.FindEvent(e.query, e.policy.FirstHeight)
+	proven, hasRevokedMatch, err := e.reader.FindEvent(e.query, firstHeight)
 	if err != nil || !hasRevokedMatch {
 		return proven, err
 	}
-	from := claim.Bound{Height: e.policy.FirstHeight}
+	from := claim.Bound{Height: firstHeight}
 	if proven != nil {
 		from = claim.Bound{Height: proven.Event.Height, LogIndex: proven.Event.LogIndex + 1}
 	}
@@ -159,7 +178,10 @@ func (e *evaluation) loadSpans(wallet common.Address, minSeriesStage registry.St
 	if err := e.selectSeries(claim.IsIndexedInData(&wallet), minSeriesStage); err != nil {
 		return err
 	}
-	return e.reader.VisitRecord(func(stored *registry.Span) error { return e.appendSpan(&e.walletSpans, stored) })
+	if err := e.reader.VisitRecord(func(stored *registry.Span) error { return e.appendSpan(&e.walletSpans, stored) }); err != nil {
+		return err
+	}
+	return e.selectStart()
 }
 
 // loadChildren returns the spans that parent summarizes, or nil if it is no group.

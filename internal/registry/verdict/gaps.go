@@ -259,7 +259,7 @@ func (e *Evaluator) GetGaps(ctx context.Context, view *registry.View, required *
 	if err != nil {
 		return nil, err
 	}
-	gaps, err := run.listGaps(required.getEmptyPath().frontier, required.getSelection(selected), requiredHead{})
+	gaps, err := run.listGaps(run.policy.getEmptyPath().frontier, required.getSelection(selected), requiredHead{})
 	merged := mergeGaps(gaps)
 	return merged.toProto(), err
 }

@@ -22,6 +22,8 @@ const (
 
 // HistoryPage is a part of the proven events of a wallet.
 type HistoryPage struct {
+	// FirstHeight is the start of the whole history.
+	FirstHeight uint64
 	// Events ascends.
 	Events []ledger.Event
 	// CompleteRanges is the heights that this page completes and that final claims cover. They ascend, and are not adjacent.
@@ -41,10 +43,14 @@ type HistoryCursor struct {
 	// Position has only a height and a log index.
 	ledger.Position
 	// MayLackEvents reports that an earlier page passed a part of the block at Height while no final claims covered it.
-	MayLackEvents                bool
+	MayLackEvents bool
+	// PrecedesSource reports that the lookback starts before the source's first block, so the history is not complete.
+	PrecedesSource               bool
 	RegistryEpoch, UnfreezeEpoch uint64
 	// EventCount is the number of the events of the earlier pages.
 	EventCount uint64
+	// FirstHeight is that of the first page, so that a lookback does not move between pages.
+	FirstHeight uint64
 }
 
 // ReadHistory returns up to pageSize proven events of wallet from start on, whatever the status of the claims that hold them.
@@ -53,6 +59,10 @@ func (e *Evaluator) ReadHistory(
 ) (page HistoryPage, _ error) {
 	if start != (HistoryCursor{}) && (start.RegistryEpoch != view.Epoch() || start.UnfreezeEpoch != view.UnfreezeEpoch()) {
 		return page, apierror.New(apierror.FailedPrecondition, "a restore or an unfreeze has invalidated page_token: read the history from its first page")
+	}
+	if start != (HistoryCursor{}) && required.Lookback != 0 {
+		required = new(*required)
+		required.Lookback, required.FirstHeight = 0, max(required.FirstHeight, start.FirstHeight)
 	}
 	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
@@ -63,9 +73,10 @@ func (e *Evaluator) ReadHistory(
 	if err := run.loadSpans(wallet, registry.StageOpen); err != nil {
 		return page, err
 	}
-	if start.Height < required.FirstHeight {
-		start.Position = ledger.Position{Height: required.FirstHeight}
+	if page.FirstHeight = run.policy.FirstHeight; start.Height < page.FirstHeight {
+		start.Position = ledger.Position{Height: page.FirstHeight}
 	}
+	start.PrecedesSource = start.PrecedesSource || run.start.precedesSource
 	endHeight := uint64(ledger.MaxHeight + 1)
 	if required.TargetTimestamp == 0 {
 		endHeight = required.TargetHeight + 1
@@ -89,7 +100,8 @@ func (e *Evaluator) ReadHistory(
 		err = run.addCoverage(ctx, &page, wallet, start, endHeight)
 	}
 	if page.Next != nil {
-		page.Next.EventCount = start.EventCount + uint64(len(page.Events))
+		page.Next.EventCount, page.Next.FirstHeight = start.EventCount+uint64(len(page.Events)), page.FirstHeight
+		page.Next.PrecedesSource = start.PrecedesSource
 	}
 	return page, err
 }
@@ -115,7 +127,7 @@ func (e *evaluation) addCoverage(ctx context.Context, page *HistoryPage, wallet 
 	if err == nil {
 		err = final.extendPath(e.policy.isReachedBy)
 	}
-	if e.policy.isReachedBy(final.frontier) {
+	if e.policy.isReachedBy(final.frontier) && !start.PrecedesSource {
 		page.TargetHeight = new(min(final.nextHeight, endHeight) - 1)
 	}
 	return err

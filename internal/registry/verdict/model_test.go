@@ -51,6 +51,7 @@ type model struct {
 func newModel(t *rapid.T) *model {
 	state := registrytest.New(t, designateWatcher, func(config *registry.Config) { config.Genesis.Balances[modelWallets[0]] = registrytest.InitialBalance })
 	m := &model{Registry: state, evaluator: verdict.NewEvaluator(loadInlineMembers), validHeights: map[common.Hash]uint64{}, isSwept: map[common.Hash]bool{}}
+	useChainTimes(m.evaluator, state)
 	m.RulesVersion = rapid.SampledFrom([]uint32{statemachine.RulesVersion, 2}).Draw(t, "rulesVersion")
 	m.AddBlocks(5)
 	for i, name := range []string{"first", "second"} {

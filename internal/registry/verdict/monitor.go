@@ -61,6 +61,8 @@ type monitoredWallet struct {
 	cursor uint64
 	// claimsEndHeight is above every claim that a search of the wallet has seen.
 	claimsEndHeight uint64
+	// eventEndHeight is that of the evaluation that last read the wallet's events.
+	eventEndHeight uint64
 	// pendingSince is the Monitor's elapsedTime at which the wallet became pending.
 	pendingSince time.Duration
 	// cohort is nil if the wallet has a proven event, or its coverage is unknown.
@@ -189,7 +191,7 @@ func (m *Monitor) dequeueWallet(kind queueKind) {
 
 // advanceToView queues the wallets that must be read again, and records the verdicts of the others.
 func (m *Monitor) advanceToView(run *evaluation) error {
-	shared, err := loadSharedState(run.view)
+	shared, err := run.loadSharedState()
 	if err != nil {
 		return err
 	}
@@ -205,7 +207,7 @@ func (m *Monitor) advanceToView(run *evaluation) error {
 	for index := range m.wallets {
 		wallet := &m.wallets[index]
 		wallet.advanceCohort(run.view, &progress)
-		if progress.mayHaveChanged(run.view, wallet.slots, walletversions.EventChange) {
+		if wallet.mayCrossStart(shared.latestStart) || progress.mayHaveChanged(run.view, wallet.slots, walletversions.EventChange) {
 			m.enqueueWallet(index, eventQueue)
 		} else if !wallet.isQueued[eventQueue] {
 			m.resolveWallet(run, index)
@@ -236,7 +238,7 @@ func (m *Monitor) findKnownOutcome(run *evaluation, w *monitoredWallet) (_ outco
 	switch {
 	case run.head.isRefused():
 		return explainReason(run.head.refusal), true
-	case w.cohort == nil:
+	case w.cohort == nil, w.eventEndHeight > w.cohort.startHeight:
 		return outcome{}, false
 	case w.isLowerBound:
 		return w.cohort.outcome, w.cohort.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN && !run.policy.isInFuture(frontier{lastTimestamp: m.maxTimestamp})
@@ -329,6 +331,7 @@ func (m *Monitor) updateEvent(ctx context.Context, run *evaluation, wallet *moni
 		}
 	}
 	delete(m.replayStarts, wallet.address)
+	wallet.eventEndHeight = run.eventEndHeight
 	if wallet.hasEvent, wallet.needsReplay = proven != nil, false; wallet.hasEvent {
 		wallet.cohort = nil
 		m.recordVerdict(wallet, explainReason(bcrv1.VerdictReason_VERDICT_REASON_EVENT_PROVEN), proven)

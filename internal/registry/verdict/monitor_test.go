@@ -102,17 +102,19 @@ func TestMonitorReportsExactlyTheChangesOfFullVerdicts(t *testing.T) {
 			Name: "all", Filter: m.NewFilter(modelTerms...), Bond: 4, WindowMs: 300, FirstHeight: new(rapid.Uint64Range(0, 4).Draw(t, "firstHeight")),
 		}))
 		var subscribers []*subscriber
-		for range 8 {
+		for range 12 {
 			subscribers = append(subscribers, newSubscriber(t, verdict.Policy{
 				Filter: m.drawFilter(t), FirstHeight: rapid.Uint64Range(0, 6).Draw(t, "firstHeight"), TargetTimestamp: 1,
 				MinBond: rapid.Uint64Range(0, 6).Draw(t, "minBond"), MinWindowMs: 100 * rapid.Uint64Range(0, 2).Draw(t, "minWindow"),
-				MaxLag: rapid.SampledFrom([]time.Duration{time.Nanosecond, 3 * time.Second, maxLag, 0}).Draw(t, "maxLag"),
+				MaxLag:   rapid.SampledFrom([]time.Duration{time.Nanosecond, 3 * time.Second, maxLag, 0}).Draw(t, "maxLag"),
+				Lookback: rapid.SampledFrom([]time.Duration{0, 0, 0, 2, 4, 7}).Draw(t, "lookbackBlockCount") * getBlockTime(m.Registry),
 			}, wallets))
 		}
 		checkSubscribers := func(t *rapid.T) {
 			now = now.Add(time.Second)
 			// The last ones skip updates, so that several changes coincide.
 			for _, next := range subscribers[:rapid.IntRange(4, len(subscribers)).Draw(t, "updatedCount")] {
+				useChainTimes(next.evaluator, m.Registry)
 				for _, checked := range next.checkAllVerdicts(t, m.View(), now) {
 					reasonCounts[checked.GetReason()]++
 				}

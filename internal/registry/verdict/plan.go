@@ -26,8 +26,6 @@ type PlanRequest struct {
 	// Claimant is nil without an account.
 	Claimant *common.Address
 	Required *Policy
-	// GetTimestamp returns that of an attested block.
-	GetTimestamp func(height uint64) (uint64, error)
 	// ReserveMemory receives the size of large buffers.
 	ReserveMemory func(byteCount int) error
 }
@@ -61,7 +59,7 @@ func (e *Evaluator) PlanClaims(ctx context.Context, view *registry.View, request
 	covering := *lender
 	covering.FirstHeight, covering.IgnoresSeries = max(lender.FirstHeight, view.Source().FirstHeight), request.GetIgnoresSeries()
 	covering.MinBond, covering.MinWindowMs = cmp.Or(request.GetBond(), lender.MinBond), cmp.Or(request.GetWindowMs(), lender.MinWindowMs)
-	covering.maxAge, covering.GapsMaxAgeMs = 0, uint64(lender.maxAge.Milliseconds())
+	covering.Lookback, covering.maxAge, covering.GapsMaxAgeMs = 0, 0, uint64(lender.maxAge.Milliseconds())
 	run, err := e.beginEvaluation(ctx, view, &covering)
 	if err != nil {
 		return nil, err
@@ -77,7 +75,7 @@ func (e *Evaluator) PlanClaims(ctx context.Context, view *registry.View, request
 		ownCount, err = run.loadAccountSpans(request.Subject, *request.Claimant)
 	}
 	if err == nil {
-		err = p.selectHeights()
+		err = p.selectHeights(ctx)
 	}
 	if err == nil {
 		err = p.planRanges(ctx, ownCount)
@@ -86,7 +84,7 @@ func (e *Evaluator) PlanClaims(ctx context.Context, view *registry.View, request
 }
 
 // selectHeights sets the scope. Unless the request or the policy fixes its end, that is the head, or the tip of the series that keep up.
-func (p *planner) selectHeights() error {
+func (p *planner) selectHeights(ctx context.Context) error {
 	checkpoint, hasCheckpoint := p.view.LatestCheckpoint()
 	if !hasCheckpoint {
 		return apierror.New(apierror.HeadersMissing, "the registry has no checkpoint yet")
@@ -116,10 +114,23 @@ func (p *planner) selectHeights() error {
 	if err := p.scope.CheckSealable(p.view.Source(), checkpoint.Height); err != nil && !apierror.IsRetryable(err) {
 		return err
 	}
-	if isFixed {
+	if err := p.applyLookback(ctx); err != nil || isFixed {
+		return err
+	}
+	return p.checkWindow(ctx)
+}
+
+// applyLookback starts the scope where the lookback from its last block does. Later coverage only moves that start forward.
+func (p *planner) applyLookback(ctx context.Context) error {
+	if p.lender.Lookback == 0 {
 		return nil
 	}
-	return p.checkWindow()
+	found, err := p.newLookback(ctx, p.lender, p.scope.ThroughHeight)
+	if err == nil {
+		p.scope.FromHeight = max(p.scope.FromHeight, found.latest.height)
+		p.policy.FirstHeight = p.scope.FromHeight
+	}
+	return err
 }
 
 // getMaxSeriesLag returns how long a checkpoint is left to a series. One without a keeper must not let the coverage exceed max_age.
@@ -139,19 +150,24 @@ func (p *planner) getAgeMs(timestamp uint64) int64 {
 }
 
 // getMaxWindowMs returns the longest window with which a claim on the scope is final before its last block exceeds max_age.
-func (p *planner) getMaxWindowMs() (int64, error) {
+func (p *planner) getMaxWindowMs(ctx context.Context) (int64, error) {
 	checkpoint, _ := p.view.LatestCheckpoint()
-	timestamp, err := p.request.GetTimestamp(min(p.scope.ThroughHeight, checkpoint.Height))
+	height := min(p.scope.ThroughHeight, checkpoint.Height)
+	times, err := p.loadBlockTimes(ctx, p.view, height)
+	if err != nil {
+		return 0, err
+	}
+	timestamp, err := times.GetTimestamp(height)
 	return int64(p.maxAgeMs) - p.getAgeMs(timestamp), err
 }
 
 // checkWindow refuses a window with which a new claim would lock its bond and never count, if a shorter one would count.
-func (p *planner) checkWindow() error {
+func (p *planner) checkWindow(ctx context.Context) error {
 	windowMs, minWindowMs := p.response.GetWindowMs(), max(p.lender.MinWindowMs, p.view.Limits().MinWindowMs)
 	if p.maxAgeMs == 0 || windowMs <= minWindowMs || p.policy.IgnoresSeries || p.hasActiveSeries(p.scope.ThroughHeight+1, p.lender.getSelection(claimedLayer)) {
 		return nil
 	}
-	maxWindowMs, err := p.getMaxWindowMs()
+	maxWindowMs, err := p.getMaxWindowMs(ctx)
 	if err != nil || maxWindowMs < int64(minWindowMs) || windowMs <= uint64(maxWindowMs) {
 		return err
 	}
@@ -170,7 +186,7 @@ func (p *planner) planRanges(ctx context.Context, ownCount int) error {
 	if err != nil || len(gaps) == 0 {
 		return err
 	}
-	renewal, err := p.findRenewal(gaps, latest)
+	renewal, err := p.findRenewal(ctx, gaps, latest)
 	if err != nil {
 		return err
 	}

@@ -31,8 +31,9 @@ type borrower struct {
 // newBorrower returns a borrower at height 9, whose policy has no tail and a max_age of maxAgeBlocks.
 func newBorrower(t registrytest.TB, maxAgeBlocks int) *borrower {
 	b := &borrower{Registry: registrytest.New(t), t: t, evaluator: verdict.NewEvaluator(loadInlineMembers)}
+	useChainTimes(b.evaluator, b.Registry)
 	b.AddBlocks(10)
-	b.blockTime = time.Duration(b.Chain.Header(1).Timestamp-b.Chain.Header(0).Timestamp) * time.Second
+	b.blockTime = getBlockTime(b.Registry)
 	b.request = &bcrv1.PlanClaimsRequest{Policy: &bcrv1.Policy{
 		Filter: b.NewFilter(registrytest.Liquidation).ToProto(), AllowNonstandard: true, MaxAgeMs: b.toMs(maxAgeBlocks), MaxLagOff: true,
 	}}
@@ -65,7 +66,6 @@ func (b *borrower) tryPlan() (*bcrv1.PlanClaimsResponse, error) {
 	b.evaluator.RecordHead(b.View(), b.getTime())
 	return b.evaluator.PlanClaims(context.Background(), b.View(), &verdict.PlanRequest{
 		PlanClaimsRequest: b.request, Subject: registrytest.Borrower, Claimant: &registrytest.Borrower, Required: b.resolvePolicy(),
-		GetTimestamp:  func(height uint64) (uint64, error) { return b.Chain.Header(height).Timestamp, nil },
 		ReserveMemory: func(int) error { return nil },
 	}, b.getTime())
 }

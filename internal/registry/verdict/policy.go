@@ -21,6 +21,10 @@ import (
 type Policy struct {
 	Filter                            *claim.Filter
 	FirstHeight, MinBond, MinWindowMs uint64
+	// Lookback, unless 0, raises FirstHeight for each wallet. See lookback.
+	Lookback time.Duration
+	// isTailOmitted reports that MaxLag is 0 only because the caller needs no tail.
+	isTailOmitted bool
 	// Final coverage must reach both targets. A request sets one of them, and the other is 0.
 	TargetHeight, TargetTimestamp uint64
 	// MaxLag is 0 for a verdict without a tail. Otherwise swept coverage must continue to a head that was the latest at
@@ -74,6 +78,7 @@ func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time)
 	required := &Policy{
 		Filter:      filter,
 		FirstHeight: chainpolicy.ResolveFirstHeight(source, filter, message.GetFirstHeight()),
+		Lookback:    convertDuration(message.GetLookbackMs(), 0),
 		MinBond:     message.GetMinBond(),
 		MinWindowMs: message.GetMinWindowMs(),
 	}

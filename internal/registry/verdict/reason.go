@@ -27,6 +27,9 @@ var explanations = [...]struct {
 	bcrv1.VerdictReason_VERDICT_REASON_HEAD_TOO_OLD: {
 		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the attested head is older than max_head_age: the source, attestors and relay must commit a newer checkpoint",
 	},
+	bcrv1.VerdictReason_VERDICT_REASON_LOOKBACK_PRECEDES_SOURCE: {
+		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the lookback starts before the source's first block: shorten it, or set it to off",
+	},
 	bcrv1.VerdictReason_VERDICT_REASON_STREAM_BEHIND: {
 		bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN, "the replica is more than 5 s behind with this wallet's coverage: wait, or read its verdict directly",
 	},

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"context"
 	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -19,7 +20,7 @@ type renewal struct {
 
 // findRenewal returns the gaps that latest defers. latest is the account's last open claim that the wallet relies on, or nil.
 // The account's open claims must not be among the spans.
-func (p *planner) findRenewal(gaps []plannedGap, latest *span) (renewal, error) {
+func (p *planner) findRenewal(ctx context.Context, gaps []plannedGap, latest *span) (renewal, error) {
 	if latest == nil || p.request.GetRenewal() == bcrv1.Renewal_RENEWAL_UNSPECIFIED || p.lender.TargetTimestamp == 0 {
 		return renewal{}, nil
 	}
@@ -38,7 +39,7 @@ func (p *planner) findRenewal(gaps []plannedGap, latest *span) (renewal, error) 
 			return renewal{}, err
 		}
 	}
-	if isDue, err := p.isDueBeforeSettlement(first.preceding, sealed); isDue || err != nil {
+	if isDue, err := p.isDueBeforeSettlement(ctx, first.preceding, sealed); isDue || err != nil {
 		return renewal{}, err
 	}
 	if memberCount := sealed.GetClaim().GetMemberCount(); isAdjacent && memberCount > 0 {
@@ -63,7 +64,7 @@ func (p *planner) getSlackMs(end frontier) int64 {
 
 // isDueBeforeSettlement reports whether the coverage up to end must be renewed while sealed is still open. That is so if it would
 // otherwise lapse, once half of the slack has passed: the time of the next plan is unknown.
-func (p *planner) isDueBeforeSettlement(end frontier, sealed *bcrv1.SealedClaim) (bool, error) {
+func (p *planner) isDueBeforeSettlement(ctx context.Context, end frontier, sealed *bcrv1.SealedClaim) (bool, error) {
 	if end.lastTimestamp < p.lender.fixedTimestamp {
 		return true, nil
 	}
@@ -72,7 +73,7 @@ func (p *planner) isDueBeforeSettlement(end frontier, sealed *bcrv1.SealedClaim)
 	if p.maxAgeMs == 0 || slackMs >= remainingMs || slackMs > elapsedMs {
 		return false, nil
 	}
-	maxWindowMs, err := p.getMaxWindowMs()
+	maxWindowMs, err := p.getMaxWindowMs(ctx)
 	return maxWindowMs > 0 && p.response.GetWindowMs() <= uint64(maxWindowMs), err // Otherwise the renewal is too late as well.
 }
 

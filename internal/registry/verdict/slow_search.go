@@ -37,7 +37,11 @@ func (m *Monitor) Close() {
 }
 
 func (m *Monitor) beginSlowSearch(ctx context.Context, current *evaluation, wallet *monitoredWallet) error {
-	run, err := m.evaluator.beginEvaluation(ctx, current.view, new(*current.policy))
+	required := current.policy
+	if current.lookback != nil {
+		required = current.lookback.required
+	}
+	run, err := m.evaluator.beginEvaluation(ctx, current.view, new(*required))
 	if err != nil {
 		return err
 	}
@@ -45,6 +49,7 @@ func (m *Monitor) beginSlowSearch(ctx context.Context, current *evaluation, wall
 	run.head = current.head
 	run.reader.SelectWallet(wallet.address)
 	slow := &slowSearch{run: run, shared: m.shared, elapsedTime: m.elapsedTime, wallet: *wallet, cohorts: make(map[cohortKey]*cohort)}
+	slow.wallet.eventEndHeight = 0 // recordSlowSearch reads the events.
 	slow.resume, slow.stop = iter.Pull(func(suspend func(struct{}) bool) {
 		run.yield = func() error {
 			if !suspend(struct{}{}) {

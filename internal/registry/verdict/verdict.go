@@ -40,6 +40,7 @@ type Evaluator struct {
 	lastSeries       atomic.Pointer[seriesCoverage]
 	heads            headTracker
 	loadMembers      MemberLoader
+	loadBlockTimes   BlockTimesLoader
 	// proven is nil before UseProvenSet.
 	proven *provenset.Set
 }
@@ -62,7 +63,7 @@ func (e *Evaluator) Evaluate(ctx context.Context, view *registry.View, required 
 // nil if there is no coverage.
 func (e *Evaluator) ListClaims(ctx context.Context, view *registry.View, required *Policy, wallet common.Address, page Page) (*bcrv1.Coverage, error) {
 	withoutTail := *required
-	withoutTail.MaxLag = 0
+	withoutTail.MaxLag, withoutTail.isTailOmitted = 0, required.MaxLag != 0
 	verdicts, err := e.evaluatePage(ctx, view, &withoutTail, time.Time{}, &page, []common.Address{wallet})
 	if err != nil {
 		return nil, err
@@ -125,7 +126,7 @@ func (e *evaluation) describeWallet(ctx context.Context, wallet common.Address, 
 		decided = outcome{kind: first.GetKind(), reason: first.GetReason(), remedy: first.GetRemedy()}
 	}
 	verdict.Wallet, verdict.Frozen, verdict.ChainId, verdict.PolicyVersion = hexfield.FormatAddress(wallet), e.view.IsFrozen(), e.view.Source().ChainID, e.policy.version
-	verdict.Kind, verdict.Reason, verdict.Remedy = decided.kind, decided.reason, decided.remedy
+	verdict.Kind, verdict.Reason, verdict.Remedy, verdict.LookbackHeight = decided.kind, decided.reason, decided.remedy, e.start.height
 	return err
 }
 

@@ -24,6 +24,8 @@ const (
 // CertifiedPolicy is a policy with its defaults resolved and without a clock. The policy hash is the hashStruct of
 //
 //	Policy(bytes32 filterHash,uint64 firstHeight,uint64 minBond,uint64 minWindowMs,uint64 maxAgeMs,uint64 maxLagMs,uint64 maxHeadAgeMs,uint64 throughHeight)
+//
+// With a lookback, that type has a last field: uint64 lookbackMs.
 type CertifiedPolicy struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	FilterHash  string                 `protobuf:"bytes,1,opt,name=filter_hash,json=filterHash,proto3" json:"filter_hash,omitempty"`
@@ -33,9 +35,10 @@ type CertifiedPolicy struct {
 	// 0 if, and only if, the policy has a through_height.
 	MaxAgeMs uint64 `protobuf:"varint,5,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	// Both are 0 with max_lag_off or a through_height.
-	MaxLagMs      uint64 `protobuf:"varint,6,opt,name=max_lag_ms,json=maxLagMs,proto3" json:"max_lag_ms,omitempty"`
-	MaxHeadAgeMs  uint64 `protobuf:"varint,7,opt,name=max_head_age_ms,json=maxHeadAgeMs,proto3" json:"max_head_age_ms,omitempty"`
-	ThroughHeight uint64 `protobuf:"varint,8,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
+	MaxLagMs      uint64  `protobuf:"varint,6,opt,name=max_lag_ms,json=maxLagMs,proto3" json:"max_lag_ms,omitempty"`
+	MaxHeadAgeMs  uint64  `protobuf:"varint,7,opt,name=max_head_age_ms,json=maxHeadAgeMs,proto3" json:"max_head_age_ms,omitempty"`
+	ThroughHeight uint64  `protobuf:"varint,8,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
+	LookbackMs    *uint64 `protobuf:"varint,9,opt,name=lookback_ms,json=lookbackMs,proto3,oneof" json:"lookback_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +125,13 @@ func (x *CertifiedPolicy) GetMaxHeadAgeMs() uint64 {
 func (x *CertifiedPolicy) GetThroughHeight() uint64 {
 	if x != nil {
 		return x.ThroughHeight
+	}
+	return 0
+}
+
+func (x *CertifiedPolicy) GetLookbackMs() uint64 {
+	if x != nil && x.LookbackMs != nil {
+		return *x.LookbackMs
 	}
 	return 0
 }
@@ -1127,7 +1137,7 @@ var File_bcr_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\n" +
-	"\x18bcr/v1/certificate.proto\x12\x06bcr.v1\x1a\x14bcr/v1/verdict.proto\"\x9e\x02\n" +
+	"\x18bcr/v1/certificate.proto\x12\x06bcr.v1\x1a\x14bcr/v1/verdict.proto\"\xd4\x02\n" +
 	"\x0fCertifiedPolicy\x12\x1f\n" +
 	"\vfilter_hash\x18\x01 \x01(\tR\n" +
 	"filterHash\x12!\n" +
@@ -1139,7 +1149,10 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\n" +
 	"max_lag_ms\x18\x06 \x01(\x04R\bmaxLagMs\x12%\n" +
 	"\x0fmax_head_age_ms\x18\a \x01(\x04R\fmaxHeadAgeMs\x12%\n" +
-	"\x0ethrough_height\x18\b \x01(\x04R\rthroughHeight\"\xc2\x01\n" +
+	"\x0ethrough_height\x18\b \x01(\x04R\rthroughHeight\x12$\n" +
+	"\vlookback_ms\x18\t \x01(\x04H\x00R\n" +
+	"lookbackMs\x88\x01\x01B\x0e\n" +
+	"\f_lookback_ms\"\xc2\x01\n" +
 	"\x10CertifiedVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12!\n" +
@@ -1313,6 +1326,7 @@ func file_bcr_v1_certificate_proto_init() {
 		return
 	}
 	file_bcr_v1_verdict_proto_init()
+	file_bcr_v1_certificate_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

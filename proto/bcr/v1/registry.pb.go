@@ -4447,8 +4447,10 @@ type GetHistoryResponse struct {
 	Complete bool `protobuf:"varint,8,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The events with EVENT_MARK_THIRD_PARTY_PAYMENT.
 	UncountedEventCount uint64 `protobuf:"varint,20,opt,name=uncounted_event_count,json=uncountedEventCount,proto3" json:"uncounted_event_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The height at which the history starts. With a lookback, that is the verdict's lookback_height at the first page.
+	FirstHeight   uint64 `protobuf:"varint,21,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -4540,6 +4542,13 @@ func (x *GetHistoryResponse) GetComplete() bool {
 func (x *GetHistoryResponse) GetUncountedEventCount() uint64 {
 	if x != nil {
 		return x.UncountedEventCount
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
 	}
 	return 0
 }
@@ -5717,7 +5726,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\fHistoryEvent\x12#\n" +
 	"\x05event\x18\x01 \x01(\v2\r.bcr.v1.EventR\x05event\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12%\n" +
-	"\x04mark\x18\x03 \x01(\x0e2\x11.bcr.v1.EventMarkR\x04mark\"\x8c\x03\n" +
+	"\x04mark\x18\x03 \x01(\x0e2\x11.bcr.v1.EventMarkR\x04mark\"\xaf\x03\n" +
 	"\x12GetHistoryResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.bcr.v1.HistoryEventR\x06events\x12\x1f\n" +
@@ -5728,7 +5737,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fcomplete_ranges\x18\x06 \x03(\v2\x13.bcr.v1.HeightRangeR\x0ecompleteRanges\x12&\n" +
 	"\x0fnext_page_token\x18\a \x01(\fR\rnextPageToken\x12\x1a\n" +
 	"\bcomplete\x18\b \x01(\bR\bcomplete\x122\n" +
-	"\x15uncounted_event_count\x18\x14 \x01(\x04R\x13uncountedEventCount\"s\n" +
+	"\x15uncounted_event_count\x18\x14 \x01(\x04R\x13uncountedEventCount\x12!\n" +
+	"\ffirst_height\x18\x15 \x01(\x04R\vfirstHeight\"s\n" +
 	"\x15StreamVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +

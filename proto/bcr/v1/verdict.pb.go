@@ -104,6 +104,8 @@ const (
 	VerdictReason_VERDICT_REASON_STREAM_BEHIND VerdictReason = 12
 	// Unknown, only in a combined verdict: the chain's registry did not answer in time, or refused the request.
 	VerdictReason_VERDICT_REASON_CHAIN_UNAVAILABLE VerdictReason = 13
+	// Unknown: the policy's lookback starts before the source's first block.
+	VerdictReason_VERDICT_REASON_LOOKBACK_PRECEDES_SOURCE VerdictReason = 14
 	// Unknown: claims reach the head, but it is older than max_head_age_ms.
 	VerdictReason_VERDICT_REASON_HEAD_TOO_OLD VerdictReason = 5
 	// Unknown: no claim that meets the policy covers the gaps, which precede the target.
@@ -128,6 +130,7 @@ var (
 		11: "VERDICT_REASON_HEAD_IN_FUTURE",
 		12: "VERDICT_REASON_STREAM_BEHIND",
 		13: "VERDICT_REASON_CHAIN_UNAVAILABLE",
+		14: "VERDICT_REASON_LOOKBACK_PRECEDES_SOURCE",
 		5:  "VERDICT_REASON_HEAD_TOO_OLD",
 		6:  "VERDICT_REASON_HISTORY_UNCLAIMED",
 		7:  "VERDICT_REASON_TAIL_UNCLAIMED",
@@ -135,20 +138,21 @@ var (
 		9:  "VERDICT_REASON_TAIL_UNSWEPT",
 	}
 	VerdictReason_value = map[string]int32{
-		"VERDICT_REASON_UNSPECIFIED":         0,
-		"VERDICT_REASON_EVENT_PROVEN":        1,
-		"VERDICT_REASON_FROZEN":              2,
-		"VERDICT_REASON_AWAITING_CHECKPOINT": 3,
-		"VERDICT_REASON_HEAD_UNCONFIRMED":    4,
-		"VERDICT_REASON_SOURCE_UNCONFIRMED":  10,
-		"VERDICT_REASON_HEAD_IN_FUTURE":      11,
-		"VERDICT_REASON_STREAM_BEHIND":       12,
-		"VERDICT_REASON_CHAIN_UNAVAILABLE":   13,
-		"VERDICT_REASON_HEAD_TOO_OLD":        5,
-		"VERDICT_REASON_HISTORY_UNCLAIMED":   6,
-		"VERDICT_REASON_TAIL_UNCLAIMED":      7,
-		"VERDICT_REASON_HISTORY_OPEN":        8,
-		"VERDICT_REASON_TAIL_UNSWEPT":        9,
+		"VERDICT_REASON_UNSPECIFIED":              0,
+		"VERDICT_REASON_EVENT_PROVEN":             1,
+		"VERDICT_REASON_FROZEN":                   2,
+		"VERDICT_REASON_AWAITING_CHECKPOINT":      3,
+		"VERDICT_REASON_HEAD_UNCONFIRMED":         4,
+		"VERDICT_REASON_SOURCE_UNCONFIRMED":       10,
+		"VERDICT_REASON_HEAD_IN_FUTURE":           11,
+		"VERDICT_REASON_STREAM_BEHIND":            12,
+		"VERDICT_REASON_CHAIN_UNAVAILABLE":        13,
+		"VERDICT_REASON_LOOKBACK_PRECEDES_SOURCE": 14,
+		"VERDICT_REASON_HEAD_TOO_OLD":             5,
+		"VERDICT_REASON_HISTORY_UNCLAIMED":        6,
+		"VERDICT_REASON_TAIL_UNCLAIMED":           7,
+		"VERDICT_REASON_HISTORY_OPEN":             8,
+		"VERDICT_REASON_TAIL_UNSWEPT":             9,
 	}
 )
 
@@ -186,8 +190,12 @@ type Policy struct {
 	Builtin     string  `protobuf:"bytes,1,opt,name=builtin,proto3" json:"builtin,omitempty"`
 	Filter      *Filter `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	FirstHeight uint64  `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	MinBond     uint64  `protobuf:"varint,4,opt,name=min_bond,json=minBond,proto3" json:"min_bond,omitempty"`
-	MinWindowMs uint64  `protobuf:"varint,5,opt,name=min_window_ms,json=minWindowMs,proto3" json:"min_window_ms,omitempty"`
+	// Unless 0, the blocks before the lookback's start do not count either. That is the last block which is more than this much older
+	// than the verdict's last covered block: the swept one, the final one with max_lag_off, or through_height. If coverage misses the
+	// target, it counts back from the attested head. A replica that lacks a header on the way fails with HEADERS_MISSING.
+	LookbackMs  uint64 `protobuf:"varint,21,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
+	MinBond     uint64 `protobuf:"varint,4,opt,name=min_bond,json=minBond,proto3" json:"min_bond,omitempty"`
+	MinWindowMs uint64 `protobuf:"varint,5,opt,name=min_window_ms,json=minWindowMs,proto3" json:"min_window_ms,omitempty"`
 	// The point that final coverage must reach. Absent: max_age_ms before the lender's clock.
 	//
 	// Types that are valid to be assigned to Target:
@@ -271,6 +279,13 @@ func (x *Policy) GetFilter() *Filter {
 func (x *Policy) GetFirstHeight() uint64 {
 	if x != nil {
 		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *Policy) GetLookbackMs() uint64 {
+	if x != nil {
+		return x.LookbackMs
 	}
 	return 0
 }
@@ -626,8 +641,10 @@ type Verdict struct {
 	SweptTimestamp uint64 `protobuf:"varint,15,opt,name=swept_timestamp,json=sweptTimestamp,proto3" json:"swept_timestamp,omitempty"`
 	// NAME@DATE, if the policy's filter is that of a built-in policy.
 	PolicyVersion string `protobuf:"bytes,16,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With a lookback, the first block that counts. It then stands for first_height.
+	LookbackHeight uint64 `protobuf:"varint,17,opt,name=lookback_height,json=lookbackHeight,proto3" json:"lookback_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
@@ -770,6 +787,13 @@ func (x *Verdict) GetPolicyVersion() string {
 		return x.PolicyVersion
 	}
 	return ""
+}
+
+func (x *Verdict) GetLookbackHeight() uint64 {
+	if x != nil {
+		return x.LookbackHeight
+	}
+	return 0
 }
 
 // VerdictPart is one chain's share of a combined verdict.
@@ -936,11 +960,13 @@ var File_bcr_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\n" +
-	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xa8\x05\n" +
+	"\x14bcr/v1/verdict.proto\x12\x06bcr.v1\x1a\x12bcr/v1/types.proto\"\xc9\x05\n" +
 	"\x06Policy\x12\x18\n" +
 	"\abuiltin\x18\x01 \x01(\tR\abuiltin\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.bcr.v1.FilterR\x06filter\x12!\n" +
-	"\ffirst_height\x18\x03 \x01(\x04R\vfirstHeight\x12\x19\n" +
+	"\ffirst_height\x18\x03 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vlookback_ms\x18\x15 \x01(\x04R\n" +
+	"lookbackMs\x12\x19\n" +
 	"\bmin_bond\x18\x04 \x01(\x04R\aminBond\x12\"\n" +
 	"\rmin_window_ms\x18\x05 \x01(\x04R\vminWindowMs\x12'\n" +
 	"\x0ethrough_height\x18\x06 \x01(\x04H\x00R\rthroughHeight\x12-\n" +
@@ -981,7 +1007,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x0ebonds_returned\x18\t \x01(\bR\rbondsReturned\"X\n" +
 	"\x03Gap\x12$\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0e.bcr.v1.FilterR\x05terms\x12+\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\x89\x05\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\"\xb2\x05\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.bcr.v1.VerdictKindR\x04kind\x12,\n" +
@@ -999,7 +1025,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x06remedy\x18\r \x01(\tR\x06remedy\x12%\n" +
 	"\x0egaps_truncated\x18\x0e \x01(\bR\rgapsTruncated\x12'\n" +
 	"\x0fswept_timestamp\x18\x0f \x01(\x04R\x0esweptTimestamp\x12%\n" +
-	"\x0epolicy_version\x18\x10 \x01(\tR\rpolicyVersionB\x0f\n" +
+	"\x0epolicy_version\x18\x10 \x01(\tR\rpolicyVersion\x12'\n" +
+	"\x0flookback_height\x18\x11 \x01(\x04R\x0elookbackHeightB\x0f\n" +
 	"\r_final_heightB\x0f\n" +
 	"\r_swept_heightB\x12\n" +
 	"\x10_required_height\"\x92\x01\n" +
@@ -1021,7 +1048,7 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x12VERDICT_KIND_CLEAN\x10\x01\x12\x1d\n" +
 	"\x19VERDICT_KIND_EVENTS_FOUND\x10\x02\x12\x18\n" +
 	"\x14VERDICT_KIND_PENDING\x10\x03\x12\x18\n" +
-	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xf6\x03\n" +
+	"\x14VERDICT_KIND_UNKNOWN\x10\x04*\xa3\x04\n" +
 	"\rVerdictReason\x12\x1e\n" +
 	"\x1aVERDICT_REASON_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bVERDICT_REASON_EVENT_PROVEN\x10\x01\x12\x19\n" +
@@ -1032,7 +1059,8 @@ const file_bcr_v1_verdict_proto_rawDesc = "" +
 	"\x12!\n" +
 	"\x1dVERDICT_REASON_HEAD_IN_FUTURE\x10\v\x12 \n" +
 	"\x1cVERDICT_REASON_STREAM_BEHIND\x10\f\x12$\n" +
-	" VERDICT_REASON_CHAIN_UNAVAILABLE\x10\r\x12\x1f\n" +
+	" VERDICT_REASON_CHAIN_UNAVAILABLE\x10\r\x12+\n" +
+	"'VERDICT_REASON_LOOKBACK_PRECEDES_SOURCE\x10\x0e\x12\x1f\n" +
 	"\x1bVERDICT_REASON_HEAD_TOO_OLD\x10\x05\x12$\n" +
 	" VERDICT_REASON_HISTORY_UNCLAIMED\x10\x06\x12!\n" +
 	"\x1dVERDICT_REASON_TAIL_UNCLAIMED\x10\a\x12\x1f\n" +

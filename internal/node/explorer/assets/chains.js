@@ -2,8 +2,9 @@
 //
 // The browser pins each chain's name and registry when it first sees them. A later response can add a chain, but only the lender
 // removes one.
-/** @import { CombinedVerdict, RequestOf } from "../messages.js" */
+/** @import { ChainEvent, CombinedVerdict, RequestOf } from "../messages.js" */
 import { callService, fetchJson } from "./api.js";
+import { formatAmounts, nameEvent } from "./catalog.js";
 import { createBadge, createCode, createElement, createNote, createTable, formatInteger, formatTimestamp } from "./elements.js";
 import { buildRoute } from "./route.js";
 
@@ -55,7 +56,7 @@ export function renderCombinedVerdict({ wallet, kind, chain, sweptTimestamp, par
     createChainLink(chains[index] ?? { name }),
     createKindBadge(verdict.kind),
     verdict.event
-      ? `Event in block ${formatInteger(verdict.event.position.height)}`
+      ? describeEvent(verdict.event)
       : verdict.remedy || `Through block ${formatInteger(verdict.sweptHeight)} (${formatTimestamp(verdict.sweptTimestamp)})`,
     commitIndex === "0" ? "none" : formatInteger(commitIndex),
   ]);
@@ -85,4 +86,10 @@ export function renderCombinedVerdict({ wallet, kind, chain, sweptTimestamp, par
 /** Links to the wallet's page on the chain's own explorer. @param {Pick<Chain, "name" | "url" | "isOwn">} chain */
 function createChainLink({ name, url, isOwn }) {
   return url && !isOwn ? createElement("a", { href: `${url}/#${buildRoute({ firstHeight: "0" })}` }, name) : name;
+}
+
+/** @param {ChainEvent} event */
+function describeEvent(event) {
+  const amounts = formatAmounts(event);
+  return `${nameEvent(event)} in block ${formatInteger(event.position.height)}${amounts ? `: ${amounts}` : ""}`;
 }

@@ -1,6 +1,6 @@
 /** @import { ChainEvent, SealedClaim } from "../messages.js" */
 import { callRegistry, fetchBlockTimes, isUint64 } from "./api.js";
-import { nameEvent, nameFilter } from "./catalog.js";
+import { formatAmounts, nameEvent, nameFilter } from "./catalog.js";
 import {
   createBadge,
   createCode,
@@ -185,6 +185,7 @@ function createEventFields(event) {
   const { height, txIndex, logIndex } = event.position;
   return createFields({
     Event: nameEvent(event),
+    Amounts: formatAmounts(event),
     Position: `block ${formatInteger(height)}, transaction ${formatInteger(txIndex)}, log ${formatInteger(logIndex)}`,
     Contract: createCode(event.contract),
     Topics: createCode(event.topics.join("\n")),

@@ -39,6 +39,7 @@ export function assessRange({ filter, bond, windowMs, throughHeight }, { verdict
   const sharedCount = requiredTerms.filter((term) => claimedTerms.has(term)).length;
   if (sharedCount === 0) return createExclusion("another policy");
   if (Number(throughHeight) < Number(requirements.firstHeight)) return createExclusion("before your first block");
+  if (Number(throughHeight) < Number(verdict.lookbackHeight)) return createExclusion("before your lookback");
   const isPartial = sharedCount < requiredTerms.length;
   const text = isPartial ? `For ${sharedCount} of ${requiredTerms.length} event types` : "Yes";
   const hasLowBond = BigInt(bond) < BigInt(requirements.minBond);
@@ -49,4 +50,9 @@ export function assessRange({ filter, bond, windowMs, throughHeight }, { verdict
   const historyEnd = Number(verdict.coverage?.throughHeight ?? (hasTailGap ? verdict.finalHeight : undefined) ?? Infinity);
   if (Number(throughHeight) <= historyEnd) return createExclusion(shortfall);
   return { fromHeight: historyEnd + 1, text: `${text}, only after block ${formatInteger(historyEnd)} (${shortfall})`, isPartial };
+}
+
+/** Returns the first block that counts. @param {Pick<Evaluation, "verdict" | "requirements">} evaluation */
+export function getFirstHeight({ verdict, requirements }) {
+  return Math.max(Number(requirements.firstHeight), Number(verdict.lookbackHeight) || 0);
 }

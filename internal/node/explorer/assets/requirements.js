@@ -16,7 +16,14 @@ const storageKey = "bcr-requirements";
 const transferParameter = "own";
 
 /** The defaults are those of `bcr verdict`. @type {Record<string, string>} */
-const defaults = { policy: "never-liquidated", minBond: "0", maxAgeHours: "24", minWindowHours: "0", firstHeight: "0" };
+const defaults = {
+  policy: "never-liquidated",
+  minBond: "0",
+  maxAgeHours: "24",
+  minWindowHours: "0",
+  lookbackDays: "0",
+  firstHeight: "0",
+};
 const fieldNames = Object.keys(defaults);
 /** The values that apply to the current page. */
 let fields = defaults;
@@ -131,11 +138,12 @@ export function parseRequirements() {
   if (policies.length === 0) throw new Error("This registry's chain has no built-in policy. Use bcr verdict --policy FILE.");
   const policy = policies.find(({ name }) => name === fields.policy);
   if (!policy) throw new Error(`“${fields.policy}” is not a built-in policy of this registry's chain. Choose one above.`);
-  const minWindowMs = parseHours("Minimum window", fields.minWindowHours);
-  const maxAgeMs = parseHours("Maximum age", fields.maxAgeHours);
+  const minWindowMs = parseDuration("Minimum window", fields.minWindowHours, "hours");
+  const maxAgeMs = parseDuration("Maximum age", fields.maxAgeHours, "hours");
+  const lookbackMs = parseDuration("Lookback", fields.lookbackDays, "days");
   if (minWindowMs >= maxAgeMs) throw new Error("Maximum age must exceed the minimum window, or no wallet could be CLEAN.");
   const minBond = parseInteger("Minimum bond", fields.minBond);
-  return { policy, minBond, minWindowMs, maxAgeMs, firstHeight: parseInteger("First block", fields.firstHeight) };
+  return { policy, minBond, minWindowMs, maxAgeMs, lookbackMs, firstHeight: parseInteger("First block", fields.firstHeight) };
 }
 
 /** @param {string} label @param {string} text */
@@ -144,8 +152,8 @@ function parseInteger(label, text) {
   return text;
 }
 
-/** Returns milliseconds. @param {string} label @param {string} text */
-function parseHours(label, text) {
-  if (!/^\d{1,6}(\.\d*)?$/.test(text)) throw new Error(`${label} must be a number of hours, such as 24 or 0.5, not “${text}”.`);
-  return Math.round(Number(text) * 3_600_000);
+/** Returns milliseconds. @param {string} label @param {string} text @param {"hours" | "days"} unit */
+function parseDuration(label, text, unit) {
+  if (!/^\d{1,6}(\.\d*)?$/.test(text)) throw new Error(`${label} must be a number of ${unit}, such as 24 or 0.5, not “${text}”.`);
+  return Math.round(Number(text) * (unit === "days" ? 86_400_000 : 3_600_000));
 }

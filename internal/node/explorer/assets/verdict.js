@@ -1,6 +1,7 @@
 /** @import { Verdict } from "../messages.js" */
 /** @import { Evaluation } from "./coverage.js" */
-import { activityNames, nameEvent, nameFilter } from "./catalog.js";
+import { activityNames, formatAmounts, getBlockUrl, nameEvent, nameFilter } from "./catalog.js";
+import { getFirstHeight } from "./coverage.js";
 import {
   createBadge,
   createCode,
@@ -33,6 +34,10 @@ const explanations = {
     "The registry's latest block is over an hour old, by this device's clock.",
     `${operatorStep} to check the source.`,
   ],
+  LOOKBACK_PRECEDES_SOURCE: [
+    "Your lookback starts before the first block that the registry knows.",
+    "Shorten it, or set it to 0.",
+  ],
   HISTORY_UNCLAIMED: [
     "Part of this wallet's history has no claim that meets your requirements. It may or may not be clean.",
     "Ask the borrower to claim the missing blocks under this policy, with your minimum bond and window, or the operator for a series from block 0, which covers every wallet.",
@@ -63,7 +68,7 @@ function explainVerdict({ verdict, requirements }) {
   }
   if (verdict.event) {
     return [
-      `This wallet has at least one proven ${eventName}. No later claim can undo that.`,
+      `This wallet has at least one proven ${eventName}${requirements.lookbackMs ? " within your lookback." : ". No later claim can undo that."}`,
       "Review the proof and apply your lending rules.",
     ];
   }
@@ -88,8 +93,11 @@ function describeAge(timestamp, nowTimestamp) {
 
 /** Shows the commands that ask the same question. @param {Evaluation} evaluation @param {string} [chainName] Set if there are several chains. */
 export function renderCommands({ verdict, requirements }, chainName) {
-  const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = requirements;
-  const sharedFlags = `--wallet ${verdict.wallet} --policy ${policy.name} --min-bond ${minBond} --min-window ${minWindowMs / 1000}s`;
+  const { policy, minBond, minWindowMs, maxAgeMs, lookbackMs, firstHeight } = requirements;
+  const lookbackFlag = lookbackMs
+    ? ` --lookback ${lookbackMs % 86_400_000 ? `${lookbackMs / 1000}s` : `${lookbackMs / 86_400_000}d`}`
+    : "";
+  const sharedFlags = `--wallet ${verdict.wallet} --policy ${policy.name} --min-bond ${minBond} --min-window ${minWindowMs / 1000}s${lookbackFlag}`;
   const flags = `--registry ${location.origin} ${sharedFlags} --first-height ${firstHeight}`;
   const verdictFlags = chainName ? `--genesis chains.json ${sharedFlags}` : flags;
   const certify = `bcr verdict ${verdictFlags} --max-age ${maxAgeMs / 1000}s --covers now --certificate certificate.json`;
@@ -116,7 +124,8 @@ export function renderCommands({ verdict, requirements }, chainName) {
  */
 export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofLink, warnings, chainName }) {
   const { kind, wallet, event, coverage, gaps, gapsTruncated, chainId, sweptHeight, sweptTimestamp } = evaluation.verdict;
-  const { policy, minBond, minWindowMs, maxAgeMs, firstHeight } = evaluation.requirements;
+  const { policy, minBond, minWindowMs, maxAgeMs, lookbackMs } = evaluation.requirements;
+  const blockUrl = event && getBlockUrl(chainId, event.position.height);
   const [meaning, nextStep] = explainVerdict(evaluation);
   const replicaLinks = nextStep === unconfirmedStep ? listReplicaLinks() : [];
   const badge = createBadge(kind, event && activityNames[policy.name] && "ACTIVITY");
@@ -135,12 +144,14 @@ export function renderVerdict(evaluation, { nowTimestamp, eventTimestamp, proofL
       Event:
         event &&
         `${nameEvent(event)} in block ${formatInteger(event.position.height)} (${formatTimestamp(eventTimestamp)}, ${describeAge(eventTimestamp, nowTimestamp)})`,
+      Amounts: event && formatAmounts(event),
       Proof: proofLink,
+      "Block explorer": blockUrl && createElement("a", { href: blockUrl, rel: "noreferrer" }, blockUrl),
       Missing: gaps.length > 0 ? `${gapsTruncated ? "some of " : ""}blocks ${gaps.map(describeGap).join("\n")}` : undefined,
       Policy: `${evaluation.verdict.policyVersion || policy.name} on chain ${chainId}`,
       "Last block": sweptHeight && `${formatInteger(sweptHeight)}, ${describeAge(sweptTimestamp, nowTimestamp)}`,
       "As of": formatTimestamp(nowTimestamp),
-      Required: `${minimums}, from block ${formatInteger(firstHeight)}`,
+      Required: `${minimums}, from block ${formatInteger(getFirstHeight(evaluation))}${lookbackMs ? ` (lookback ${formatDuration(lookbackMs)})` : ""}`,
       Bonds: coverage && describeBonds(coverage),
     }),
   );

@@ -7,7 +7,7 @@ import { fetchCombinedVerdict, fetchRequiredChains, renderCombinedVerdict } from
 import { createCoverageChart } from "./chart.js";
 import { getOmittedEvent } from "./claim.js";
 import { renderClaimList, statusConditions } from "./claim-list.js";
-import { assessClaim } from "./coverage.js";
+import { assessClaim, getFirstHeight } from "./coverage.js";
 import { createElement, createLink, createList, createNote, createSection } from "./elements.js";
 import { fetchHealth, renderBlockingLink } from "./health.js";
 import { parseRequirements } from "./requirements.js";
@@ -23,6 +23,7 @@ export async function renderWallet(wallet) {
     builtin: requirements.policy.name,
     minBond: requirements.minBond,
     firstHeight: requirements.firstHeight,
+    lookbackMs: String(requirements.lookbackMs),
     minWindowMs: String(requirements.minWindowMs),
     maxAgeMs: String(requirements.maxAgeMs),
     nowTimestamp: String(nowTimestamp),
@@ -68,7 +69,7 @@ async function renderOwnChain(verdict, { registry, seriesList, health }, require
   ]);
   // Blocks below the source's first height are required only if they are a gap.
   const gapHeights = verdict.gaps.flatMap(({ ranges }) => ranges[0]?.fromHeight ?? []).map(Number);
-  const fromHeight = Math.min(Math.max(Number(limits.firstHeight), Number(registry.source?.firstHeight)), ...gapHeights);
+  const fromHeight = Math.min(Math.max(getFirstHeight(evaluation), Number(registry.source?.firstHeight)), ...gapHeights);
   const axis = { fromHeight, throughHeight: Math.max(fromHeight, Number(registry.checkpoint?.height ?? 0)) };
   const targetHeight = Number(foundHeight) > fromHeight && !verdict.event ? Number(foundHeight) : undefined;
   const warnings = verdict.event ? [] : renderBlockingLink(health);
@@ -106,7 +107,7 @@ async function fetchProofLink({ verdict, requirements }) {
       return (
         event &&
         hasEventType(requirements.policy.filter, event) &&
-        Number(event.position.height) >= Number(requirements.firstHeight)
+        Number(event.position.height) >= getFirstHeight({ verdict, requirements })
       );
     });
   /** @param {SealedClaim} sealed */
