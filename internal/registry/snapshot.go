@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
+	"github.com/wuyan-lending/bcr/internal/registry/statedelta"
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
 )
 
@@ -104,6 +105,11 @@ func (s *Store) RestoreSnapshot(reader io.Reader) error {
 // fillDatabase durably writes the pairs that scan visits into the empty database, and opens its address table.
 func (b *stateBuilder) fillDatabase(scan func(snapshotstream.Visitor) error) error {
 	err := scan(b.addPair)
+	if b.merger != nil {
+		if b.merger.Close(); err == nil && !b.isMerged {
+			err = errors.New("the snapshot has a base and no digest")
+		}
+	}
 	if err == nil {
 		err = b.finishLogs()
 	}
@@ -124,6 +130,9 @@ type stateBuilder struct {
 	database *database
 	// previous is the state that the snapshot replaces, or nil.
 	previous *View
+	// merger is nil unless previous is the snapshot's base. isMerged is set by the last pair.
+	merger   *statedelta.Merger
+	isMerged bool
 	paths    []string
 	// writer is nil between tables.
 	writer     *sstable.Writer
@@ -138,9 +147,16 @@ func (b *stateBuilder) addPair(key, value []byte) error {
 	if kind := slices.Index(keyspace.LoggedTables[:], keyspace.Table(key[0])); kind >= 0 {
 		return b.addLoggedPair(claimlog.Kind(kind), key, value)
 	}
+	if b.merger != nil {
+		return b.mergePair(key, value)
+	}
 	if b.lastKey == nil && keyspace.Table(key[0]) == keyspace.ExtentsTable && b.extents == (claimlog.Extents{}) {
 		return b.adoptBase(value)
 	}
+	return b.addTablePair(key, value)
+}
+
+func (b *stateBuilder) addTablePair(key, value []byte) error {
 	if bytes.Compare(key, b.lastKey) <= 0 || keyspace.Table(key[0]) >= keyspace.FirstLocalTable {
 		return fmt.Errorf("key %x does not follow key %x, or is in no table", key, b.lastKey)
 	}

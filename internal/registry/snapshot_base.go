@@ -11,6 +11,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
+	"github.com/wuyan-lending/bcr/internal/registry/statedelta"
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
 )
 
@@ -18,13 +19,25 @@ import (
 // two histories that a vouch has separated do not share that many after their fork.
 const baseDigestCount = 1024
 
-// snapshotBase is the prefix of the claim files that a receiver already has, which is most of a state. A snapshot that omits it begins with
-// a pair of keyspace.ExtentsTable, whose value is the base. It is encoded with encoding/binary. See journal/rebuild.md.
+// progressBytes is the size of the omitted pairs after which the source sends one all the same. The receiver thus merges its own pairs while
+// the source scans, and the entries that share the stream keep flowing.
+const progressBytes = 4 << 20
+
+// snapshotBase describes the state that a receiver already has. A snapshot that omits it begins with a pair of keyspace.ExtentsTable, whose
+// value is the base, and ends with one whose value is a statedelta.Digest. It is encoded with encoding/binary. See journal/rebuild.md.
 type snapshotBase struct {
 	Extents claimlog.Extents
 	Digest  uint64
 	// The receiver may lack the positions through EvictedThrough.
 	EvictedThrough Sequence
+	Position       statedelta.Position
+}
+
+func (b *snapshotBase) getLastSequence() Sequence { return Sequence(b.Extents[claimlog.Records].Last) }
+
+func (v *View) describeBase() (snapshotBase, error) {
+	digest, err := v.digestBase(v.extents)
+	return snapshotBase{v.extents, digest, v.GetEvictedThrough(), v.getDeltaPosition()}, err
 }
 
 // digestBase returns the snapshotBase.Digest of v's values at the end of extents.
@@ -54,11 +67,11 @@ func (s *Store) DescribeBase() []byte {
 		return nil
 	}
 	defer view.Release()
-	digest, err := view.digestBase(view.extents)
+	base, err := view.describeBase()
 	if err != nil || view.LastSequence() == 0 || view.database.isBaseUnusable.Load() {
 		return nil
 	}
-	return keyspace.EncodeFixed(&snapshotBase{view.extents, digest, view.GetEvictedThrough()})
+	return keyspace.EncodeFixed(&base)
 }
 
 // WriteSnapshotFrom implements statemachine.StateMachine.
@@ -76,26 +89,60 @@ func (s *Store) WriteSnapshotFrom(writer io.Writer, encodedBase []byte) error {
 	if err != nil {
 		return view.database.RecordFailure(err)
 	}
-	if digest != base.Digest || base.EvictedThrough > view.GetEvictedThrough() {
+	if digest != base.Digest || base.EvictedThrough > view.GetEvictedThrough() || base.Position.Epoch != view.Epoch() || base.Position.CommitIndex > view.CommitIndex() {
 		return view.WriteSnapshot(writer)
 	}
-	return snapshotstream.Write(writer, statedir.FormatVersion, func(visit snapshotstream.Visitor) error {
-		if err := visit(keyspace.ExtentsTable.MakeKey(), encodedBase); err != nil {
+	return snapshotstream.Write(writer, statedir.FormatVersion, func(send snapshotstream.Visitor) error {
+		if err := send(keyspace.ExtentsTable.MakeKey(), encodedBase); err != nil {
 			return err
 		}
-		return view.scanState(nil, base.Extents, visit)
+		return view.sendChanges(&base, send)
 	})
 }
 
-// adoptBase replaces the empty claim files of b with those of b.previous. After a failure, the next snapshot is a whole one.
+// sendChanges sends the pairs that base may lack, and their digest.
+func (v *View) sendChanges(base *snapshotBase, send snapshotstream.Visitor) error {
+	unreportedBytes := 0
+	reportBytes := func(byteCount int) error {
+		if unreportedBytes += byteCount; unreportedBytes < progressBytes {
+			return nil
+		}
+		unreportedBytes = 0
+		return snapshotstream.Flush(send)
+	}
+	changes, err := v.findChanges(base, reportBytes)
+	if err != nil {
+		return err
+	}
+	var digest statedelta.Digest
+	err = v.scanState(nil, base.Extents, func(key, value []byte) error {
+		digest.AddPair(key, value)
+		if changes.Includes(key, value) {
+			return send(key, value)
+		}
+		size := len(key) + len(value)
+		if unreportedBytes+size >= progressBytes {
+			if err := send(key, value); err != nil {
+				return err
+			}
+		}
+		return reportBytes(size)
+	})
+	if err != nil {
+		return err
+	}
+	return send(keyspace.ExtentsTable.MakeKey(), digest.Encode())
+}
+
+// adoptBase replaces the empty claim files of b with those of b.previous, and starts to merge its tables.
 func (b *stateBuilder) adoptBase(encodedBase []byte) error {
 	var base snapshotBase
 	if _, err := binary.Decode(encodedBase, binary.BigEndian, &base); err != nil || b.previous == nil || b.previous.extents != base.Extents ||
-		b.previous.GetEvictedThrough() != base.EvictedThrough {
+		b.previous.getDeltaPosition() != base.Position {
 		return errors.New("the snapshot omits claims, and the present state is not its base")
 	}
-	digest, err := b.previous.digestBase(base.Extents)
-	if err == nil && digest != base.Digest {
+	actual, err := b.previous.describeBase()
+	if err == nil && actual != base {
 		err = errors.New("they are not those that the snapshot omits")
 	}
 	if err == nil {
@@ -110,5 +157,19 @@ func (b *stateBuilder) adoptBase(encodedBase []byte) error {
 		b.previous.database.isBaseUnusable.Store(true)
 		return fmt.Errorf("reuse the claim files: %w", err)
 	}
+	b.merger = statedelta.NewMerger(func(visit snapshotstream.Visitor) error { return b.previous.scanState(nil, base.Extents, visit) }, b.addTablePair)
 	return nil
+}
+
+// mergePair adds a pair that is in no log to a state with a base. After a failure of the base, the next snapshot is a whole one.
+func (b *stateBuilder) mergePair(key, value []byte) (err error) {
+	if keyspace.Table(key[0]) != keyspace.ExtentsTable {
+		err = b.merger.AddPair(key, value)
+	} else {
+		err, b.isMerged = b.merger.Finish(value), true
+	}
+	if errors.Is(err, statedelta.ErrOwnPairs) {
+		b.previous.database.isBaseUnusable.Store(true)
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -62,6 +63,69 @@ func TestSnapshotOmitsTheClaimsOfItsReceiver(t *testing.T) {
 			require.Equal(t, source.DigestReads(source.Registry), source.DigestReads(replayed))
 		})
 	}
+}
+
+// A change that the source overlooked would fail RestoreSnapshot.
+func TestSnapshotHasEveryChangeAfterItsBase(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			source := applyBatchedLog(t, seed, 100)
+			receiver := registrytest.New(t, registrytest.FundRandomWallets, useSmallCache)
+			for round := range 80 {
+				source.ApplySteps(1 + round%5)
+				require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source.Registry, receiver))))
+			}
+			require.Equal(t, hashState(t, source.Registry), hashState(t, receiver))
+		})
+	}
+}
+
+// flushCounter is a writer that buffers, as that of a snapshot in transit does.
+type flushCounter struct {
+	bytes.Buffer
+	flushCount int
+}
+
+func (w *flushCounter) Flush() error {
+	w.flushCount++
+	return nil
+}
+
+func TestSnapshotWithABaseGrowsOnlyWithWhatItsReceiverMissed(t *testing.T) {
+	source, receiver, walletCount := newRegistry(t), registrytest.New(t), 0
+	settleClaims := func(claimCount int) {
+		source.ReplayEntries(source.BuildSealEntries(source.NewClaim(0, 20), claimCount, func(statement *claim.Claim) {
+			walletCount++
+			statement.Subject, statement.MemberCount = new(registrytest.DeriveWallet(walletCount)), 1
+		}))
+		source.AdvanceClock(windowMs)
+	}
+	var snapshot flushCounter
+	for _, historyCount := range []int{100, 15_000} {
+		settleClaims(historyCount)
+		baseBytes := len(writeSnapshot(t, source))
+		require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source, receiver))))
+		settleClaims(100)
+		require.NoError(t, source.Store.WriteSnapshotFrom(&snapshot, receiver.Store.DescribeBase()))
+		require.Less(t, snapshot.Len(), (len(writeSnapshot(t, source))-baseBytes)*5/4)
+		require.NoError(t, receiver.Store.RestoreSnapshot(&snapshot))
+		require.Equal(t, hashState(t, source), hashState(t, receiver))
+	}
+	require.Positive(t, snapshot.flushCount)
+}
+
+func TestSnapshotIsWholeAfterItsBaseProvedToBeAFork(t *testing.T) {
+	source, receiver := newRegistry(t), newRegistry(t)
+	for amount, state := range []*registrytest.Registry{source, receiver} {
+		sealEmptyClaims(state, 3)
+		state.MustApply(encodeTransfer(state, watcher, uint64(1+amount)))
+	}
+	expected := hashState(t, receiver)
+	require.ErrorContains(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source, receiver))), "not those that the snapshot omits")
+	require.Equal(t, expected, hashState(t, receiver))
+	require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source, receiver))))
+	require.Equal(t, hashState(t, source), hashState(t, receiver))
 }
 
 func TestSnapshotForAnotherHistoryIsWhole(t *testing.T) {

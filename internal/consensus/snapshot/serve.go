@@ -73,7 +73,7 @@ func (s *sender) sendState(ctx context.Context, machine statemachine.StateMachin
 		defer close(chunks)
 		writer := &chunkWriter{ctx: ctx, chunks: chunks}
 		if readErr = machine.WriteSnapshotFrom(writer, base); readErr == nil {
-			readErr = writer.flushChunk()
+			readErr = writer.Flush()
 		}
 	}()
 	for chunk := range chunks {
@@ -102,13 +102,14 @@ func (w *chunkWriter) Write(content []byte) (writtenBytes int, err error) {
 		size := min(len(content)-writtenBytes, stateChunkBytes-len(w.buffer))
 		w.buffer = append(slices.Grow(w.buffer, stateChunkBytes-len(w.buffer)), content[writtenBytes:][:size]...)
 		if writtenBytes += size; len(w.buffer) == stateChunkBytes {
-			err = w.flushChunk()
+			err = w.Flush()
 		}
 	}
 	return writtenBytes, err
 }
 
-func (w *chunkWriter) flushChunk() error {
+// Flush ends the chunk, which may be empty. A state machine that scans what it omits calls it, so that entries are sent meanwhile.
+func (w *chunkWriter) Flush() error {
 	w.chunks <- w.buffer
 	w.buffer = nil
 	return w.ctx.Err()

@@ -72,6 +72,11 @@ func DecodeKey(key []byte) (wallet common.Address, topic0 common.Hash, isMatch b
 	return common.Address(key[1:]), common.Hash(key[keyspace.WalletHeaderSize:]), true
 }
 
+// DecodeCommitIndex returns the commit index at which the value of a match was written.
+func DecodeCommitIndex(value []byte) statemachine.CommitIndex {
+	return statemachine.CommitIndex(keyspace.ReadNumber(value, 1))
+}
+
 // Match is a decoded match.
 type Match struct {
 	// Position has only the height and the log index.

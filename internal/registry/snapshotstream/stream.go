@@ -32,6 +32,9 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Visitor receives a pair, which is valid only during the call. The key is not empty.
 type Visitor func(key, value []byte) error
 
+// Flush takes the Visitor of Write, and passes the pairs so far to the writer, and then calls its Flush method if it has one.
+func Flush(visit Visitor) error { return visit(nil, nil) }
+
 // Write writes the stream of the pairs that scan visits.
 func Write(writer io.Writer, formatVersion uint32, scan func(Visitor) error) error {
 	if _, err := writer.Write(binary.BigEndian.AppendUint32([]byte(magic), formatVersion)); err != nil {
@@ -49,6 +52,17 @@ func Write(writer io.Writer, formatVersion uint32, scan func(Visitor) error) err
 		return err
 	}
 	err := scan(func(key, value []byte) error {
+		if key == nil {
+			if len(frame) > frameHeaderSize {
+				if err := writeFrame(); err != nil {
+					return err
+				}
+			}
+			if buffered, isBuffered := writer.(interface{ Flush() error }); isBuffered {
+				return buffered.Flush()
+			}
+			return nil
+		}
 		if len(frame) >= targetFrameBytes {
 			if err := writeFrame(); err != nil {
 				return err
