@@ -67,7 +67,6 @@ func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) err
 	case number > t.settings.ArchivedThroughPack:
 		edited := t.editSettings()
 		edited.ArchivedThroughPack, edited.HasArchivedPack = number, true
-		return t.allowEviction(number)
 	}
-	return nil
+	return t.allowEviction(number)
 }

@@ -83,8 +83,8 @@ func TestBatchesOfOneSealGiveTheAnswersOfRulesVersion4(t *testing.T) {
 }
 
 // applyBatchedLog returns a log that begins under rules version 4, and continues with batches of several seals.
-func applyBatchedLog(t *testing.T, seed uint64, stepCount int, edits ...func(*registry.Config)) *registrytest.RandomLog {
-	log := registrytest.NewRandomLog(t, seed, 4, edits...)
+func applyBatchedLog(t *testing.T, seed uint64, stepCount int) *registrytest.RandomLog {
+	log := registrytest.NewRandomLog(t, seed, 4)
 	log.ApplySteps(stepCount / 5)
 	log.RulesVersion, log.MaxBatchSize = statemachine.RulesVersion, 10
 	log.ApplySteps(stepCount - stepCount/5)

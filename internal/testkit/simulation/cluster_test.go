@@ -57,6 +57,7 @@ type cluster struct {
 	workload          workload
 	packs             *packWorld // nil unless the test simulates packs
 
+	stateSegmentBytes  int64
 	allowsEarlierRules bool
 	// allowsRebuiltStates admits states without a membership, which a rebuild from an upgraded log passes through.
 	allowsRebuiltStates bool

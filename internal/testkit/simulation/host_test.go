@@ -57,7 +57,7 @@ func (h *host) startProcess() {
 	}
 	c := h.cluster
 	c.logger.Info("starting", "replica", h.id)
-	store, err := registry.Open(registry.Config{FS: h.disk.state, Directory: "/state", Genesis: getLedger().genesis, CacheBytes: 8 << 20})
+	store, err := registry.Open(registry.Config{FS: h.disk.state, Directory: "/state", Genesis: getLedger().genesis, CacheBytes: 8 << 20, SegmentBytes: c.stateSegmentBytes})
 	require.NoError(c.t, err)
 	started := &process{host: h, store: store, clockOffset: c.drawDuration(time.Hour)}
 	h.process = started
