@@ -368,7 +368,7 @@ func TestNearlyFullReplicaIsReadyWithoutPacksOnlyBesideACompleteMajority(t *test
 func (c *testCluster) sealUnderLoad(priority packstore.Priority) registry.Body {
 	placement, writer := packcore.Placement{VoterIDs: allVoters, ArchiveURL: c.archiveURL, ArchiveIndex: 1}, c.replicas[1].writer
 	writer.router, writer.getTime = packcore.Router{}, func() time.Duration { return 0 }
-	writer.router.SelectArchive(-250*time.Millisecond, placement, 1<<30)
+	writer.router.SelectRoute(-250*time.Millisecond, placement, 1<<30)
 	body, err := c.sealPack(1, placement, priority)
 	require.NoError(c.t, err)
 	return body

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -109,23 +110,27 @@ func (w *Writer) StorePack(ctx context.Context, placement packcore.Placement, pr
 
 func (w *Writer) storeInArchive(ctx context.Context, placement packcore.Placement, replication *packcore.Replication) (isStored bool) {
 	w.mutex.Lock()
-	usesArchive := w.router.SelectArchive(w.getTime(), placement, len(replication.GetPack()))
+	route := w.router.SelectRoute(w.getTime(), placement, len(replication.GetPack()))
 	w.mutex.Unlock()
-	if !usesArchive {
-		return false
+	if route == packcore.RouteProbe {
+		go w.putInArchive(context.WithoutCancel(ctx), placement.ArchiveURL, replication.GetReference().Name, replication.GetPack())
 	}
+	return route == packcore.RouteArchive && w.putInArchive(ctx, placement.ArchiveURL, replication.GetReference().Name, replication.GetPack())
+}
+
+func (w *Writer) putInArchive(ctx context.Context, url string, name common.Hash, pack []byte) (isStored bool) {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	bucket, err := w.config.Archive.GetBucket(ctx, placement.ArchiveURL)
+	bucket, err := w.config.Archive.GetBucket(ctx, url)
 	if err == nil {
-		err = bucket.Put(ctx, archive.GetPackKey(replication.GetReference().Name), replication.GetPack())
+		err = bucket.Put(ctx, archive.GetPackKey(name), pack)
 	}
 	if err != nil {
 		w.archiveFailures.Inc()
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.router.RecordResult(w.getTime(), err) {
+	if w.router.RecordResult(err) {
 		w.config.Logger.Warn("the archive fails; packs go to the replicas", "error", err)
 	}
 	return err == nil

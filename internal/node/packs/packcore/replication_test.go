@@ -56,33 +56,35 @@ func TestOnlyTheLeadersCopyIsSpareAndOnlyWhileTheFollowersHaveSlack(t *testing.T
 func TestOnlySustainedLoadGoesToTheArchive(t *testing.T) {
 	var router Router
 	evicting := Placement{ArchiveURL: "s3://bucket"}
-	require.False(t, router.SelectArchive(0, evicting, 4*minWindowBytes), "a lone pack")
-	require.True(t, router.SelectArchive(rateWindow, evicting, minWindowBytes))
-	require.False(t, router.SelectArchive(2*rateWindow, Placement{}, minWindowBytes), "the operator has ended the eviction")
-	require.True(t, router.SelectArchive(3*rateWindow, evicting, minWindowBytes/4))
-	require.True(t, router.SelectArchive(4*rateWindow, evicting, minWindowBytes/4-1))
-	require.False(t, router.SelectArchive(5*rateWindow, evicting, minWindowBytes-1))
-	require.False(t, router.SelectArchive(6*rateWindow, evicting, minWindowBytes))
-	require.False(t, router.SelectArchive(8*rateWindow, evicting, 1), "after an idle window")
+	require.Equal(t, RouteReplicas, router.SelectRoute(0, evicting, 4*minWindowBytes), "a lone pack")
+	require.Equal(t, RouteArchive, router.SelectRoute(rateWindow, evicting, minWindowBytes))
+	require.Equal(t, RouteReplicas, router.SelectRoute(2*rateWindow, Placement{}, minWindowBytes), "the operator has ended the eviction")
+	require.Equal(t, RouteArchive, router.SelectRoute(3*rateWindow, evicting, minWindowBytes/4))
+	require.Equal(t, RouteArchive, router.SelectRoute(4*rateWindow, evicting, minWindowBytes/4-1))
+	require.Equal(t, RouteReplicas, router.SelectRoute(5*rateWindow, evicting, minWindowBytes-1))
+	require.Equal(t, RouteReplicas, router.SelectRoute(6*rateWindow, evicting, minWindowBytes))
+	require.Equal(t, RouteReplicas, router.SelectRoute(8*rateWindow, evicting, 1), "after an idle window")
 }
 
-func TestRepeatedFailuresPauseTheArchive(t *testing.T) {
+func TestRepeatedFailuresBypassTheArchiveUntilAProbeSucceeds(t *testing.T) {
 	var router Router
 	now := time.Duration(0)
-	selectArchive := func() bool {
-		now += rateWindow
-		return router.SelectArchive(now, Placement{ArchiveURL: "s3://bucket"}, minWindowBytes)
+	selectRoute := func(delay time.Duration) Route {
+		now += delay
+		return router.SelectRoute(now, Placement{ArchiveURL: "s3://bucket"}, minWindowBytes)
 	}
-	selectArchive()
+	selectRoute(rateWindow)
 	for _, result := range []error{io.EOF, io.EOF, nil, io.EOF, io.EOF} {
-		require.True(t, selectArchive())
-		require.False(t, router.RecordResult(now, result))
+		require.Equal(t, RouteArchive, selectRoute(rateWindow))
+		require.False(t, router.RecordResult(result))
 	}
-	for range 2 { // One failure after a pause starts the next.
-		require.True(t, router.RecordResult(now, io.EOF))
-		for pauseEnd := now + archivePause; now+rateWindow < pauseEnd; {
-			require.False(t, selectArchive())
-		}
-		require.True(t, selectArchive())
+	require.True(t, router.RecordResult(io.EOF))
+	for range 3 {
+		require.Equal(t, RouteProbe, selectRoute(probeInterval/2))
+		require.Equal(t, RouteReplicas, selectRoute(probeInterval/2))
+		require.False(t, router.RecordResult(io.EOF))
 	}
+	require.False(t, router.UsesArchive(now))
+	require.False(t, router.RecordResult(nil))
+	require.Equal(t, RouteArchive, selectRoute(0))
 }

@@ -5,46 +5,64 @@ import "time"
 const (
 	// Packs go to the archive from a rateWindow with minWindowBytes, which is 4 MiB a second, until one has less than a quarter of that.
 	rateWindow, minWindowBytes = 250 * time.Millisecond, 1 << 20
-	// After maxArchiveFailures in a row, the archive gets no pack for archivePause.
-	maxArchiveFailures, archivePause = 3, 5 * time.Second
+	// After maxArchiveFailures in a row, the archive gets only a probe in each probeInterval, until a write succeeds.
+	maxArchiveFailures, probeInterval = 3, 250 * time.Millisecond
+)
+
+// Route says where a pack is written.
+type Route int
+
+const (
+	// RouteReplicas does not use the archive.
+	RouteReplicas Route = iota
+	// RouteArchive uses the replicas only after a failure.
+	RouteArchive
+	// RouteProbe is RouteReplicas with a write to the archive for which no claim waits.
+	RouteProbe
 )
 
 // Router decides where one writer's packs become durable. The archive takes them off the replicas' disks and links, but costs
-// its latency and an object for each, so it gets them only under load. The zero value is ready. It is not safe for concurrent use.
+// its latency and an object for each, so it gets them only under load. A pack that bypasses a failed archive must reach it later
+// through a replica, so the bypass ends at the first success. The zero value is ready. It is not safe for concurrent use.
 type Router struct {
 	isAllowed bool
 	// window counts the rateWindows since time 0.
-	window       int64
-	windowBytes  int
-	isLoaded     bool
-	failureCount int
-	pauseEnd     time.Duration
+	window        int64
+	windowBytes   int
+	isLoaded      bool
+	failureCount  int
+	nextProbeTime time.Duration
 }
 
-// UsesArchive reports whether the next pack will probably go to the archive.
-func (r *Router) UsesArchive(now time.Duration) bool {
+func (r *Router) prefersArchive(now time.Duration) bool {
 	if window := int64(now / rateWindow); window != r.window {
 		r.isLoaded = window == r.window+1 && (r.windowBytes >= minWindowBytes || r.isLoaded && r.windowBytes >= minWindowBytes/4)
 		r.window, r.windowBytes = window, 0
 	}
-	return r.isAllowed && r.isLoaded && now >= r.pauseEnd
+	return r.isAllowed && r.isLoaded
 }
 
-// SelectArchive reports whether a pack of byteCount goes to the archive. If so, RecordResult must follow.
-func (r *Router) SelectArchive(now time.Duration, placement Placement, byteCount int) bool {
+// UsesArchive reports whether the next pack will probably have RouteArchive.
+func (r *Router) UsesArchive(now time.Duration) bool {
+	return r.prefersArchive(now) && r.failureCount < maxArchiveFailures
+}
+
+// SelectRoute returns the route of a pack of byteCount. RecordResult must follow each write to the archive.
+func (r *Router) SelectRoute(now time.Duration, placement Placement, byteCount int) (route Route) {
 	r.isAllowed = placement.ArchiveURL != ""
-	usesArchive := r.UsesArchive(now)
+	if r.UsesArchive(now) {
+		route = RouteArchive
+	} else if r.prefersArchive(now) && now >= r.nextProbeTime {
+		route, r.nextProbeTime = RouteProbe, now+probeInterval
+	}
 	r.windowBytes += byteCount
-	return usesArchive
+	return route
 }
 
-// RecordResult takes the result of a write to the archive. A pack that fails goes to the replicas.
-func (r *Router) RecordResult(now time.Duration, result error) (startsPause bool) {
+// RecordResult takes the result of a write to the archive.
+func (r *Router) RecordResult(result error) (startsBypass bool) {
 	if r.failureCount++; result == nil {
 		r.failureCount = 0
 	}
-	if startsPause = r.failureCount >= maxArchiveFailures && now >= r.pauseEnd; startsPause {
-		r.pauseEnd = now + archivePause
-	}
-	return startsPause
+	return r.failureCount == maxArchiveFailures
 }
