@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
@@ -20,6 +21,8 @@ import (
 const (
 	// verificationInterval separates the commands that let the replicas evict packs, and the attempts after a failure.
 	verificationInterval = 10 * time.Second
+	// verificationBytesPerSecond keeps the reads of a peak's packs from slowing this replica. They follow after the peak.
+	verificationBytesPerSecond = 32 << 20
 	// The scrub reads one pack in each scrubReadDuration, because requests cost money, and starts a pass in each scrubInterval at most.
 	scrubReadDuration, scrubInterval = 100 * time.Millisecond, 24 * time.Hour
 )
@@ -53,13 +56,14 @@ func (u *upload) listUploadedPacks(selectAfter func(registry.Archive) registry.P
 	return view.GetArchive(), slices.DeleteFunc(packs, func(pack registry.Pack) bool { return pack.Number > uploadedNumber }), err
 }
 
-// verifyPacks reads the next packs back, and then commits that the replicas may evict them.
+// verifyPacks reads the next packs back, and then commits that the replicas may evict them and what they can derive from them.
 func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error) {
 	settings, packs, err := u.listUploadedPacks(func(settings registry.Archive) registry.PackNumber { return settings.VerifiedPackNumber }, packsPerListing)
 	if err != nil || len(packs) == 0 || !settings.AllowsEviction {
 		return verificationInterval, err
 	}
-	if len(packs) < packsPerListing {
+	batch := selectBatch(packs)
+	if len(batch) == len(packs) && len(packs) < packsPerListing {
 		delay = verificationInterval
 	}
 	// The command names the archive of settings, which may be newer than that of u.store.
@@ -69,10 +73,14 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 	}
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentPacks)
-	for _, pack := range packs {
-		if !pack.IsArchived { // The replicas have nothing to evict of the others.
-			reads.Go(func() error { return u.checkPack(readCtx, bucket, pack) })
-		}
+	pacer := rate.NewLimiter(verificationBytesPerSecond, packcodec.MaxBytes)
+	for _, pack := range batch {
+		reads.Go(func() error {
+			if err := pacer.WaitN(readCtx, int(pack.Size)); err != nil {
+				return err
+			}
+			return u.checkPack(readCtx, bucket, pack)
+		})
 	}
 	if err := reads.Wait(); err != nil {
 		return 0, err
@@ -80,11 +88,22 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 	if _, err := u.config.Archive.GetBucket(ctx, settings.URL); err != nil { // A directory may have been unmounted during a repair.
 		return 0, err
 	}
-	result, err := u.config.Replica.Propose(ctx, core.PriorityNormal, registry.EncodeVerifiedPacks(settings.URLIndex, packs[len(packs)-1].Number))
+	result, err := u.config.Replica.Propose(ctx, core.PriorityNormal, registry.EncodeVerifiedPacks(settings.URLIndex, batch[len(batch)-1].Number))
 	if applied, _ := result.(registry.Result); applied.Err != nil {
 		err = applied.Err
 	}
 	return delay, err
+}
+
+// selectBatch returns the first of packs, whose reads take about one verificationInterval.
+func selectBatch(packs []registry.Pack) []registry.Pack {
+	remainingBytes := int64(verificationBytesPerSecond * verificationInterval / time.Second)
+	for index, pack := range packs {
+		if remainingBytes -= int64(pack.Size); remainingBytes <= 0 {
+			return packs[:index+1]
+		}
+	}
+	return packs
 }
 
 // scrubPack checks the next pack. The head has its cursor, so another writer continues the pass.

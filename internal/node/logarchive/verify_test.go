@@ -100,6 +100,22 @@ func TestPacksAreVerifiedOnlyOnceTheArchiveHasThemAll(t *testing.T) {
 	require.EqualValues(t, 3, number)
 }
 
+func TestPackThatWasSealedFromTheArchiveIsReadBack(t *testing.T) {
+	f := newPackFixture(t, true)
+	content, seal := make([]byte, packBytes+1), f.state.BuildSeal(f.state.NewClaim(0, 20))
+	seal.BodyOffset, seal.BodySize = 1, 1
+	reference := &registry.PackReference{Name: packcodec.ComputeName(content), Size: packBytes + 1, KeepUntilIndex: 1000, ArchiveIndex: f.state.View().GetArchive().URLIndex}
+	f.state.MustApply(registry.EncodeSealBatch(reference, []*registry.Seal{seal}))
+	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	_, err := f.verifyOnce(t)
+	require.ErrorIs(t, err, errIrreparable)
+
+	require.NoError(t, f.store.bucket.Put(t.Context(), archive.GetPackKey(reference.Name), content))
+	number, err := f.verifyOnce(t)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, number)
+}
+
 func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {
 	f := newPackFixture(t, false)
 	require.NoError(t, os.Remove(f.getObjectPath(0)))
