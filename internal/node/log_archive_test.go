@@ -3,11 +3,13 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
@@ -81,6 +83,49 @@ func TestArchiveReportsAnOutageAndCatchesUp(t *testing.T) {
 		require.NoError(t, os.Remove(packs[0]))
 		_, err = c.restoreArchive(url)
 		require.ErrorContains(t, err, fmt.Sprint(filepath.Base(packs[0]), " in the archive"))
+	})
+}
+
+func TestRestoreSelectsNoEarlierEpochInPlaceOfADeletedOne(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory := t.TempDir()
+		require.NoError(t, c.allowEviction(directory))
+		c.requireArchived("file://" + directory)
+		for _, stopReplica := range c.stopReplica {
+			stopReplica()
+		}
+		// The objects of epoch 1 are gone, and those of an earlier epoch are complete.
+		epochs := filepath.Join(directory, c.Genesis.RegistryID.Hex()[2:], "epochs")
+		require.NoError(t, os.Rename(filepath.Join(epochs, "1"), filepath.Join(epochs, "0")))
+		_, err := c.restoreArchive("file://" + directory)
+		require.ErrorContains(t, err, "no objects of registry epoch 1")
+	})
+}
+
+func TestRestoreDiscardsTheStateOfADamagedCheckpoint(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory := t.TempDir()
+		require.NoError(t, c.allowEviction(directory))
+		c.requireArchived("file://" + directory)
+		// A copy of the checkpoint has a later position, and a part that ends within the state.
+		manifests, err := filepath.Glob(filepath.Join(directory, "*/epochs/1/checkpoints/*"))
+		require.NoError(t, err)
+		var term, index uint64
+		_, err = fmt.Sscanf(filepath.Base(manifests[0]), "%d.%d_", &term, &index)
+		require.NoError(t, err)
+		epochDirectory, name := filepath.Dir(filepath.Dir(manifests[0])), fmt.Sprintf("%d.%d_1_1", term, index+1)
+		part, err := os.Open(filepath.Join(epochDirectory, "checkpoint-parts", filepath.Base(manifests[0]), "0"))
+		require.NoError(t, err)
+		defer part.Close()
+		decoder, err := zstd.NewReader(part, zstd.WithDecoderConcurrency(1))
+		require.NoError(t, err)
+		content, err := io.ReadAll(decoder)
+		require.NoError(t, err)
+		for key, content := range map[string][]byte{"checkpoints/" + name: []byte(`{"part_count": 2}`), "checkpoint-parts/" + name + "/0": content[:len(content)-100]} {
+			path := filepath.Join(epochDirectory, key)
+			require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, zstd.EncodeTo(nil, content), 0o600)))
+		}
+		c.requireArchived("file://" + directory)
 	})
 }
 

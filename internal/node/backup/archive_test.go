@@ -65,6 +65,8 @@ func requireRestoreFromArchive(t *testing.T, url string) {
 	runCommand(t, &report, append(arguments, fmt.Sprint("--commit-index=", commitIndex))...)
 	require.Equal(t, commitIndex, report.GetCommitIndex())
 	restored := startCluster(t, config)
+	_, err := backup.Restore(t.Context(), restored.prepareRestore(url))
+	require.ErrorContains(t, err, "--from-epoch 1,", "the newest epoch has written nothing to the archive")
 	restored.runAsOperator(new(bcrv1.SetArchiveResponse), "cluster", "set-archive", url)
 	restored.populateRegistry()
 	restored.populateRegistry()
@@ -148,7 +150,7 @@ func TestClusterThatOutlivesItsRestoreChangesNothingOfTheNewEpoch(t *testing.T) 
 
 	expectedID := restored.getClaim(6).GetClaimId()
 	config = restored.initializeSuccessor()
-	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, "--genesis", original.Layout.GenesisPath(), fmt.Sprint("--epoch=", uint64(1<<40)), url)
+	runCommand(t, new(bcrv1.BackupReport), "restore", "--dir", config.Directory, "--genesis", restored.Layout.GenesisPath(), fmt.Sprint("--epoch=", uint64(1<<40)), url)
 	successor := startCluster(t, config)
 	require.Equal(t, expectedID, successor.getClaim(6).GetClaimId())
 	var audited cliv1.AuditReport

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -156,12 +157,12 @@ func (r *restoration) restoreArchive(ctx context.Context) error {
 	if r.Epoch <= r.archive.NewestEpoch {
 		return fmt.Errorf("registry epoch %d is not above the archive's newest epoch %d", r.Epoch, r.archive.NewestEpoch)
 	}
-	checkpoint, err := r.archive.OpenCheckpoint(ctx, r.ReportProgress)
-	if err != nil {
-		return err
-	}
-	defer checkpoint.Close()
-	return r.restoreStream(ctx, checkpoint)
+	return r.archive.ReadCheckpoint(ctx, r.ReportProgress, func(checkpoint io.Reader) error {
+		if err := os.RemoveAll(filepath.Join(r.directory, provision.StateDirectory)); err != nil { // That of a damaged checkpoint
+			return err
+		}
+		return r.restoreStream(ctx, checkpoint)
+	})
 }
 
 func openInput(path string) (*os.File, error) {
@@ -250,6 +251,11 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 	}
 	if r.document.RegistryID == r.cluster.RegistryID {
 		return errors.New("backup is of this cluster directory, whose replicas could rejoin: create a new one with bcr init")
+	}
+	// Each restore creates new signers. An epoch that wrote nothing to this archive has left no other trace.
+	if r.archive != nil && r.Point.Epoch == 0 && !maps.Equal(r.document.Signers, r.Published.Signers) {
+		return fmt.Errorf("the signers of --genesis are not those of the archive's newest epoch, so the registry may have had a later one: "+
+			"name the genesis file of epoch %[1]d, or set --from-epoch %[1]d, which omits the writes of any later epoch", r.archive.Epoch)
 	}
 	r.document.Replicas, r.document.CACertificate, r.document.OperatorTokenHash = r.cluster.Replicas, r.cluster.CACertificate, r.cluster.OperatorTokenHash
 	r.document.Signers, r.document.SignerChanges = r.cluster.Signers, nil

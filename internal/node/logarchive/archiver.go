@@ -49,7 +49,7 @@ type Config struct {
 	GetView func() (*registry.View, error)
 	// GetPack returns the bytes of a sealed pack, from any replica.
 	GetPack func(context.Context, registry.Pack) ([]byte, error)
-	// WriteCheckpoint writes what a restore reads from Source.OpenCheckpoint.
+	// WriteCheckpoint writes what a restore reads from Source.ReadCheckpoint.
 	WriteCheckpoint func(io.Writer, *registry.View) error
 	Archive         *archive.Client
 	// MinReplayBytes is the least log between two checkpoints.
@@ -178,6 +178,9 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 	case a.upload != nil && a.upload.shouldYield(status, stored.WriterID):
 		a.stopUpload()
 	case a.upload == nil && status.Refusal == nil && time.Since(a.changeTime) > getTakeoverDelay(status, stored.WriterID):
+		if err := store.putMarker(pollCtx); err != nil {
+			return err
+		}
 		a.upload = startUpload(ctx, &a.shared, store, stored, status)
 	}
 	if a.upload == nil {

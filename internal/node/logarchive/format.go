@@ -8,6 +8,8 @@
 //	checkpoint-parts/CHECKPOINT/N    a part of that state
 //	head                             the progress of the upload; the only object that is replaced
 //
+// The object epoch-markers/EPOCH precedes all of those, so that a restore notices their deletion.
+//
 // A position is a term and an index. TIME is the writer's Unix time in milliseconds, at which LAST was committed. A log object or
 // a checkpoint is written only once the archive has every pack that was sealed through LAST. Each object is a Zstandard frame with
 // a checksum. Nothing is ever deleted. See journal/log-archive.md.
@@ -18,6 +20,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -30,6 +33,7 @@ import (
 
 const (
 	epochsDirectory      = "epochs/"
+	markersDirectory     = "epoch-markers/"
 	checkpointsDirectory = "checkpoints/"
 	headKey              = "head"
 	chunkNameFormat      = "%d.%d_%d.%d_%d"
@@ -43,8 +47,11 @@ const (
 	maxObjectBytes = 32 << 20
 
 	requestTimeout = 30 * time.Second
+	// The whole upload waits for a write whose response is lost, so the first attempt gets minWriteTimeout, and the time for its
+	// bytes at minWriteBytesPerSecond.
+	minWriteTimeout, minWriteBytesPerSecond = time.Second, 4 << 20
 	// maxAttemptCount lets a long upload or restore outlast a failed request.
-	maxAttemptCount = 3
+	maxAttemptCount = 4
 )
 
 var errDamaged = errors.New("the object is damaged")
@@ -89,6 +96,11 @@ func (n checkpointName) getPartKey(partIndex int) string {
 func parseCheckpointName(text string) (n checkpointName, isValid bool) {
 	_, err := fmt.Sscanf(text, checkpointNameFormat, &n.last.Term, &n.last.Index, &n.unixMs, &n.replicaID)
 	return n, err == nil && n.String() == text
+}
+
+func parseEpoch(text string) (epoch uint64, isValid bool) {
+	epoch, err := strconv.ParseUint(text, 10, 64)
+	return epoch, err == nil
 }
 
 type checkpointManifest struct {
@@ -146,10 +158,11 @@ func newCodec() *codec {
 
 func (s epochStore) getPrefix() string { return fmt.Sprintf("%s%d/", epochsDirectory, s.epoch) }
 
-// repeatRequest gives each attempt its own timeout.
-func repeatRequest(ctx context.Context, request func(context.Context) error) (err error) {
+// repeatRequest triples timeout after each attempt, up to requestTimeout.
+func repeatRequest(ctx context.Context, timeout time.Duration, request func(context.Context) error) (err error) {
 	for range maxAttemptCount {
-		attemptCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		timeout = min(3*timeout, requestTimeout)
 		err = request(attemptCtx)
 		if cancel(); err == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNotFound) {
 			break
@@ -158,16 +171,21 @@ func repeatRequest(ctx context.Context, request func(context.Context) error) (er
 	return err
 }
 
+func (s epochStore) putMarker(ctx context.Context) error {
+	return putBytes(ctx, s.bucket, fmt.Sprint(markersDirectory, s.epoch), []byte("The registry has had this epoch. A restore selects no earlier one by default.\n"))
+}
+
 func (s epochStore) putObject(ctx context.Context, key string, content []byte) error {
 	return putBytes(ctx, s.bucket, s.getPrefix()+key, s.codec.encoder.EncodeAll(content, nil))
 }
 
 func putBytes(ctx context.Context, bucket *archive.Bucket, fullKey string, content []byte) error {
-	return repeatRequest(ctx, func(ctx context.Context) error { return bucket.Put(ctx, fullKey, content) })
+	timeout := minWriteTimeout + time.Duration(len(content))*time.Second/minWriteBytesPerSecond
+	return repeatRequest(ctx, timeout, func(ctx context.Context) error { return bucket.Put(ctx, fullKey, content) })
 }
 
 func getBytes(ctx context.Context, bucket *archive.Bucket, fullKey string, maxSize int64) (content []byte, _ error) {
-	err := repeatRequest(ctx, func(ctx context.Context) (err error) {
+	err := repeatRequest(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		content, err = bucket.Get(ctx, fullKey, 0, maxSize)
 		return err
 	})
@@ -209,7 +227,7 @@ func (s epochStore) getJSON(ctx context.Context, key string, value any) error {
 // listNames returns the names in the directory fullKey that parse accepts.
 func listNames[Name any](ctx context.Context, bucket *archive.Bucket, fullKey string, parse func(string) (Name, bool)) (names []Name, _ error) {
 	var texts []string
-	err := repeatRequest(ctx, func(ctx context.Context) (err error) {
+	err := repeatRequest(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		texts, err = bucket.List(ctx, fullKey)
 		return err
 	})

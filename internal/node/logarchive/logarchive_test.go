@@ -115,13 +115,12 @@ func (a *testArchive) restoreState(point RestorePoint) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, err := source.OpenCheckpoint(a.t.Context(), nil)
+	var state *registry.Store
+	err = source.ReadCheckpoint(a.t.Context(), nil, func(checkpoint io.Reader) error {
+		state = registrytest.New(a.t).Store
+		return state.RestoreSnapshot(checkpoint)
+	})
 	if err != nil {
-		return nil, err
-	}
-	defer checkpoint.Close()
-	state := registrytest.New(a.t).Store
-	if err := state.RestoreSnapshot(checkpoint); err != nil {
 		return nil, err
 	}
 	if err := source.ReplayLog(a.t.Context(), state, nil); err != nil {
@@ -297,19 +296,45 @@ func TestWriteWithALostAnswerChangesNoRestore(t *testing.T) {
 	}
 }
 
-// Expected to fail: a restore should fall back to an earlier checkpoint and the intact log. The test passes while that needs a manual step.
-func TestKnownIssueRestoreStopsAtADamagedCheckpoint(t *testing.T) {
+func TestRestoreSkipsEachDamagedCheckpoint(t *testing.T) {
 	log, a := newLog(t), newArchive(t)
 	a.minReplayBytes = 1
-	a.uploadLog(log)
-	log.appendTicks(1, 5)
-	a.uploadLog(log)
+	for range 4 {
+		log.appendTicks(1, 5)
+		a.uploadLog(log)
+	}
 	manifests, parts := a.listFiles("checkpoints/*"), a.listFiles("checkpoint-parts/*/0")
-	require.Len(t, manifests, 2)
-	require.NoError(t, os.Truncate(parts[1], 10))
-	_, err := a.restoreState(RestorePoint{})
-	require.ErrorIs(t, err, errDamaged, "the issue is fixed: remove its row from docs/known-issues.md")
-
-	require.NoError(t, os.Remove(manifests[1]))
+	require.Len(t, manifests, 4)
+	require.NoError(t, errors.Join(os.Truncate(parts[3], 10), os.Remove(parts[2]), os.Truncate(manifests[1], 10)))
 	a.requireRestored(RestorePoint{}, log.snapshots[log.getLastIndex()])
+	require.NoError(t, os.Truncate(parts[0], 10))
+	_, err := a.restoreState(RestorePoint{})
+	require.ErrorIs(t, err, errDamaged)
+}
+
+func TestSkippedCheckpointLeadsToNoLogThatAVouchGaveUp(t *testing.T) {
+	abandoned, kept, a := newLog(t), newLog(t), newArchive(t)
+	a.uploadLog(abandoned)
+	abandoned.appendTicks(1, 20)
+	a.uploadLog(abandoned)
+	index := kept.appendTicks(1000, 5)
+	a.uploadLog(kept)
+	require.NoError(t, os.Truncate(a.listFiles("checkpoint-parts/1000.*/0")[0], 10))
+	for _, point := range []RestorePoint{{}, {CommitIndex: index}} {
+		_, err := a.restoreState(point)
+		require.Error(t, err)
+	}
+}
+
+func TestWriteWithoutAResponseIsRepeatedAfterASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		var attemptTimes []time.Duration
+		require.Error(t, repeatRequest(t.Context(), minWriteTimeout, func(ctx context.Context) error {
+			attemptTimes = append(attemptTimes, time.Since(startTime))
+			<-ctx.Done()
+			return ctx.Err()
+		}))
+		require.Equal(t, []time.Duration{0, time.Second, 4 * time.Second, 13 * time.Second}, attemptTimes)
+	})
 }

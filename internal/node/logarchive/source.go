@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,29 +42,33 @@ type RestorePoint struct {
 
 // Source has what a restore to one RestorePoint reads.
 type Source struct {
-	// NewestEpoch is the highest registry epoch in the archive.
-	NewestEpoch uint64
+	// Epoch is the selected registry epoch, and NewestEpoch the highest that the archive has or had.
+	Epoch, NewestEpoch uint64
 
-	store      epochStore
-	point      RestorePoint
-	checkpoint checkpointName
+	store epochStore
+	point RestorePoint
+	// checkpoints has those that do not follow point, newest first. checkpoint is the one that was read last.
+	checkpoints []checkpointName
+	checkpoint  checkpointName
 	// logEnd is that of the head. It is read only without RestorePoint.CommitIndex.
 	logEnd raftlog.EntryID
 }
 
-// OpenSource selects the newest checkpoint that does not follow point.
+// OpenSource fails unless the epoch of point has a checkpoint that does not follow it.
 func OpenSource(ctx context.Context, bucket *archive.Bucket, point RestorePoint) (*Source, error) {
-	epochs, err := listNames(ctx, bucket, epochsDirectory, func(text string) (uint64, bool) {
-		epoch, err := strconv.ParseUint(text, 10, 64)
-		return epoch, err == nil
-	})
-	if err != nil {
+	epochs, listErr := listNames(ctx, bucket, epochsDirectory, parseEpoch)
+	markedEpochs, markerErr := listNames(ctx, bucket, markersDirectory, parseEpoch)
+	if err := cmp.Or(listErr, markerErr); err != nil {
 		return nil, err
 	}
 	if len(epochs) == 0 {
 		return nil, errors.New("the archive has no log of this registry")
 	}
-	s := &Source{NewestEpoch: slices.Max(epochs), store: epochStore{bucket, cmp.Or(point.Epoch, slices.Max(epochs)), newCodec()}, point: point}
+	s := &Source{NewestEpoch: slices.Max(append(markedEpochs, epochs...)), point: point}
+	if s.Epoch = cmp.Or(point.Epoch, s.NewestEpoch); !slices.Contains(epochs, s.Epoch) {
+		return nil, fmt.Errorf("the archive has no objects of registry epoch %d: put them back, or select one of the epochs %v with --from-epoch, which omits all later writes", s.Epoch, epochs)
+	}
+	s.store = epochStore{bucket, s.Epoch, newCodec()}
 	if point.CommitIndex == 0 {
 		var stored head
 		if err := s.store.getJSON(ctx, headKey, &stored); err != nil {
@@ -76,11 +80,11 @@ func OpenSource(ctx context.Context, bucket *archive.Bucket, point RestorePoint)
 	if err != nil {
 		return nil, err
 	}
-	checkpoints = slices.DeleteFunc(checkpoints, func(name checkpointName) bool { return name.last.Index > s.getMaxIndex() || s.isTooLate(name.unixMs) })
-	if len(checkpoints) == 0 {
-		return nil, fmt.Errorf("registry epoch %d has no complete checkpoint at or before that position; the archive has epochs %v", s.store.epoch, epochs)
+	s.checkpoints = slices.DeleteFunc(checkpoints, func(name checkpointName) bool { return name.last.Index > s.getMaxIndex() || s.isTooLate(name.unixMs) })
+	if len(s.checkpoints) == 0 {
+		return nil, fmt.Errorf("registry epoch %d has no complete checkpoint at or before that position; the archive has epochs %v", s.Epoch, epochs)
 	}
-	s.checkpoint = slices.MaxFunc(checkpoints, func(left, right checkpointName) int { return left.last.Compare(right.last) })
+	slices.SortFunc(s.checkpoints, func(left, right checkpointName) int { return right.last.Compare(left.last) })
 	return s, nil
 }
 
@@ -122,32 +126,61 @@ func (s *Source) downloadObjects(ctx context.Context, keys []string, visit func(
 	return nil
 }
 
-// OpenCheckpoint returns the stream that Config.WriteCheckpoint wrote.
-func (s *Source) OpenCheckpoint(ctx context.Context, reportProgress progress.Func) (io.ReadCloser, error) {
+// ReadCheckpoint passes the stream that Config.WriteCheckpoint wrote to restore. If an object of it is missing or damaged, it calls
+// restore again with the previous checkpoint.
+func (s *Source) ReadCheckpoint(ctx context.Context, reportProgress progress.Func, restore func(io.Reader) error) (err error) {
+	for _, s.checkpoint = range s.checkpoints {
+		reader, writer := io.Pipe()
+		var download errgroup.Group
+		download.Go(func() error {
+			err := s.downloadCheckpoint(ctx, writer, reportProgress)
+			writer.CloseWithError(err)
+			return err
+		})
+		err = restore(reader)
+		reader.Close()
+		downloadErr := download.Wait()
+		if err == nil || !errors.Is(downloadErr, errDamaged) && !errors.Is(downloadErr, archive.ErrNotFound) {
+			return err
+		}
+		slog.Warn("skipping a checkpoint", "commit_index", s.checkpoint.last.Index, "error", downloadErr)
+	}
+	return err
+}
+
+func (s *Source) downloadCheckpoint(ctx context.Context, writer io.Writer, reportProgress progress.Func) error {
 	var manifest checkpointManifest
 	if err := s.store.getJSON(ctx, checkpointsDirectory+s.checkpoint.String(), &manifest); err != nil {
-		return nil, err
+		return err
 	}
 	keys := make([]string, manifest.PartCount)
 	for i := range keys {
 		keys[i] = s.checkpoint.getPartKey(i)
 	}
-	reader, writer := io.Pipe()
-	go func() {
-		writer.CloseWithError(s.downloadObjects(ctx, keys, func(index int, content []byte) error {
-			reportProgress.Report("checkpoint_parts", uint64(index), uint64(len(keys)))
-			_, err := writer.Write(content)
-			return err
-		}))
-	}()
-	return reader, nil
+	return s.downloadObjects(ctx, keys, func(index int, content []byte) error {
+		reportProgress.Report("checkpoint_parts", uint64(index), uint64(len(keys)))
+		_, err := writer.Write(content)
+		return err
+	})
 }
 
 // ReplayLog advances machine from the checkpoint to the restore point. It fails rather than stop at a missing or damaged object.
 func (s *Source) ReplayLog(ctx context.Context, machine statemachine.StateMachine, reportProgress progress.Func) error {
 	err := s.replayGroups(ctx, machine, reportProgress)
+	if err == nil {
+		err = s.checkPosition(machine.GetApplied())
+	}
 	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w; --commit-index %d restores the entries before that", err, machine.GetApplied().Index)
+	}
+	return err
+}
+
+// checkPosition fails if applied precedes a skipped checkpoint, which has followed a gap in the log or a vouch.
+func (s *Source) checkPosition(applied statemachine.Applied) error {
+	position, err := core.IdentifyApplied(applied)
+	if newest := s.checkpoints[0].last; err == nil && position.Compare(newest) < 0 {
+		return fmt.Errorf("the log does not lead to the damaged checkpoint at term %d and commit index %d", newest.Term, newest.Index)
 	}
 	return err
 }
