@@ -86,21 +86,28 @@ func TestGatewayUnderLoadSendsPacksToTheArchiveUntilThatFails(t *testing.T) {
 	})
 }
 
-// Expected to fail: the health report should name an archive that cannot be read. The test passes while only the metrics and the log show it.
-func TestKnownIssueHealthOmitsAFailedArchive(t *testing.T) {
+func TestHealthShowsAFailedArchiveThatBlocksNoVerdict(t *testing.T) {
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
-		directory, replica := t.TempDir(), c.newDirectClient(0)
-		require.NoError(t, getError(c.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: "file://" + directory, AllowsEviction: true})))
-		require.NoError(t, os.Rename(directory, filepath.Join(t.TempDir(), "away")))
-		time.Sleep(10 * time.Second)
-		require.Greater(t, c.getMetric("bcr_archive_lag_seconds"), 5.0)
-
-		status, err := replica.GetReplicaStatus(t.Context(), &bcrv1.GetReplicaStatusRequest{})
-		require.NoError(t, err)
-		health, err := replica.GetHealth(t.Context(), &bcrv1.GetHealthRequest{})
-		require.NoError(t, err)
-		require.True(t, status.GetReady())
-		require.NotContains(t, status.String()+health.String(), "archive", "the issue is fixed: remove its row from docs/known-issues.md")
+		getArchiveState := func() bcrv1.LinkState {
+			time.Sleep(2 * maxArchiveLag)
+			response, err := c.newDirectClient(0).GetHealth(t.Context(), &bcrv1.GetHealthRequest{})
+			require.NoError(t, err)
+			require.NotEqual(t, "archive", response.GetHealth().GetBlockingLink())
+			for _, link := range response.GetHealth().GetLinks() {
+				if link.GetName() == "archive" {
+					return link.GetState()
+				}
+			}
+			return bcrv1.LinkState_LINK_STATE_UNSPECIFIED
+		}
+		require.Equal(t, bcrv1.LinkState_LINK_STATE_UNSPECIFIED, getArchiveState())
+		directory := t.TempDir()
+		require.NoError(t, c.allowEviction(directory))
+		require.Equal(t, bcrv1.LinkState_LINK_STATE_OK, getArchiveState())
+		mountDirectory := unmountDirectory(t, directory)
+		require.Equal(t, bcrv1.LinkState_LINK_STATE_DEGRADED, getArchiveState())
+		mountDirectory()
+		require.Equal(t, bcrv1.LinkState_LINK_STATE_OK, getArchiveState())
 	})
 }
 

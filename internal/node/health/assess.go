@@ -26,6 +26,8 @@ const (
 	keepersLink    = "keepers"
 	indexesLink    = "indexes"
 	watchersLink   = "watchers"
+	// No verdict depends on archiveLink, so it is degraded at worst.
+	archiveLink = "archive"
 )
 
 // causalOrder puts each link before those that its failure makes look failed. A replica reaches the attestors only through
@@ -37,6 +39,9 @@ const overdueAge = policy.DefaultMaxLag
 
 // reportLag is how long a daemon can still report the loss of a source that answers again.
 const reportLag = overdueAge / 2
+
+// maxArchiveLag is the period of writes that the loss of the site may cost.
+const maxArchiveLag = 5 * time.Second
 
 // observation is what a replica knew at one time. It is immutable.
 type observation struct {
@@ -59,6 +64,8 @@ type observation struct {
 	confirmations confirm.Status
 	sources       []sourceState
 	reports       map[reporter]report
+	hasArchive    bool
+	archiveLag    time.Duration
 }
 
 // sourceState is a source's latest answer to GetSource.
@@ -120,6 +127,9 @@ func (a assessment) describeHealth() *bcrv1.Health {
 			a.assessChain(), a.assessAttestors(), a.assessSources(), a.assessCheckpoint(),
 			a.assessReplicas(), a.assessKeepers(), a.assessIndexes(), a.assessWatchers(),
 		}
+	}
+	if a.hasArchive {
+		health.Links = append(health.Links, a.assessArchive())
 	}
 	for _, name := range causalOrder {
 		if slices.ContainsFunc(health.GetLinks(), func(link *bcrv1.Link) bool { return link.GetName() == name && isFailed(link) }) {
@@ -394,6 +404,16 @@ func (a assessment) assessWatchers() *bcrv1.Link {
 	link := newLink(watchersLink, members, a.registry.GetSweepThreshold())
 	if link.GetRequiredCount() == 0 {
 		link.State, link.Detail = bcrv1.LinkState_LINK_STATE_DEGRADED, "The sweep threshold is 0, so claims count even if no watcher has checked them."
+	}
+	return link
+}
+
+func (a assessment) assessArchive() *bcrv1.Link {
+	link := newLink(archiveLink, nil, 0)
+	link.Detail = fmt.Sprintf("A restore would lose the writes of the last %v.", a.archiveLag.Round(time.Second))
+	if a.archiveLag > maxArchiveLag {
+		link.State = bcrv1.LinkState_LINK_STATE_DEGRADED
+		link.Detail = fmt.Sprintf("It has no restorable position of the last %v. Read the replicas' logs.", a.archiveLag.Round(time.Second))
 	}
 	return link
 }

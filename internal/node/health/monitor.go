@@ -50,6 +50,8 @@ type Config struct {
 	CheckDiskSpace func() error
 	// CheckCertificate fails once the API's certificate has expired.
 	CheckCertificate func() error
+	// GetArchiveLag returns the age of the last position that a restore can reach.
+	GetArchiveLag func() time.Duration
 }
 
 // Monitor is safe for concurrent use.
@@ -242,6 +244,7 @@ func (m *Monitor) readState(ctx context.Context, observed *observation) error {
 	if err := observed.readDefaultPolicy(view); err != nil {
 		return err
 	}
+	observed.hasArchive, observed.archiveLag = view.GetArchive().URL != "", m.config.GetArchiveLag()
 	observed.headTimestamp = m.readHeadTimestamp(ctx, view)
 	if view.OldestOpenSequence() > view.LastSequence() {
 		return nil
