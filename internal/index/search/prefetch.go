@@ -14,6 +14,9 @@ type prefetchQueue []uint64
 // addPosition queues the cache line of a bit position, which may be out of range.
 func (q *prefetchQueue) addPosition(position uint64) { *q = append(*q, position) }
 
+// addEnds is addRange for a size that seldom exceeds a cache line.
+func (q *prefetchQueue) addEnds(position, size uint64) { *q = append(*q, position, position+size) }
+
 // addRange queues the cache lines of size bits at a bit position.
 func (q *prefetchQueue) addRange(position, size uint64) {
 	queue := *q

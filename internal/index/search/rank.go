@@ -1,72 +1,91 @@
 package search
 
-import "github.com/wuyan-lending/bcr/internal/index/segment"
+import (
+	"slices"
 
-// rankCapacity is the number of ranks that a searcher takes through each step together.
-const rankCapacity = 128
+	"github.com/wuyan-lending/bcr/internal/index/segment"
+)
 
-// rankBatch holds the arguments of calls of CountBelow.
+const (
+	// rankedSelectionCount is the number of selections that a searcher takes through each step together.
+	rankedSelectionCount = 64
+	// A list of up to maxShortListBits is prefetched and tracked whole, which takes fewer instructions than finding the parts of a rank.
+	maxShortListBits = 8 * cacheLineBits
+)
+
+// rankedList is the heights of a selection, with the limits of its query.
+type rankedList struct {
+	segment.PostingList
+	limits [2]uint64
+	bounds *[2]uint64
+}
+
+// rankBatch has the lists whose ranks are pending.
 type rankBatch struct {
-	listStarts, listCounts, limits [rankCapacity]uint64
-	// boundIndexes has 2i+j for a rank that is bound j of selection i.
-	boundIndexes [rankCapacity]int
-	length       int
+	shortLists, longLists [rankedSelectionCount]rankedList
 }
 
 // findBounds sets the bounds of each of s.selections to its ranks at both s.limits of its query.
 func (s *Searcher) findBounds() {
-	batch := &s.ranks
-	for i := range s.selections {
-		selected := &s.selections[i]
-		selected.bounds = [2]uint64{0, selected.Count}
-		start := selected.LocateHeights()
-		if from := s.limits[2*selected.queryIndex]; from > 0 {
-			batch.addSearch(start, selected.Count, from, 2*i)
+	for selections := range slices.Chunk(s.selections, rankedSelectionCount) {
+		shortLists, longLists := s.layOutLists(selections)
+		s.prefetches.prefetchLines(&s.Reader, 1)
+		s.prefetchBuckets(longLists)
+		data, heightCount := s.Data, s.HeightCount
+		for i := range shortLists {
+			list := &shortLists[i]
+			if list.limits[0] > 0 {
+				list.bounds[0] = list.CountBelowUntracked(data, list.limits[0])
+			}
+			if list.limits[1] < heightCount {
+				list.bounds[1] = list.CountBelowUntracked(data, list.limits[1])
+			}
 		}
-		if end := s.limits[2*selected.queryIndex+1]; end < s.HeightCount {
-			batch.addSearch(start, selected.Count, end, 2*i+1)
-		}
-		if batch.length > rankCapacity-2 {
-			s.flushRanks()
+		for i := range longLists {
+			list := &longLists[i]
+			list.bounds[0], list.bounds[1] = s.CountBelow(&list.PostingList, list.limits[0]), s.CountBelow(&list.PostingList, list.limits[1])
 		}
 	}
-	s.flushRanks()
 }
 
-func (b *rankBatch) addSearch(start, count, limit uint64, boundIndex int) {
-	i := uint(b.length) % rankCapacity
-	b.listStarts[i], b.listCounts[i], b.limits[i], b.boundIndexes[i] = start, count, limit, boundIndex
-	b.length++
+// layOutLists sets the bounds of each selection to its whole group, and returns the lists of those that need a rank. It queues the
+// prefetches of the short lists, and of the samples of the long ones.
+func (s *Searcher) layOutLists(selections []selection) (shortLists, longLists []rankedList) {
+	shortLists, longLists = s.ranks.shortLists[:0], s.ranks.longLists[:0]
+	for i := range selections {
+		selected := &selections[i]
+		selected.bounds[0], selected.bounds[1] = 0, selected.Count
+		from, end := s.limits[2*selected.queryIndex], s.limits[2*selected.queryIndex+1]
+		if from == 0 && end >= s.HeightCount {
+			continue
+		}
+		start, list := selected.LocateHeights(), &shortLists[:len(shortLists)+1][len(shortLists)]
+		list.LayOut(start, selected.Count, s.HeightCount)
+		list.limits[0], list.limits[1], list.bounds = from, end, &selected.bounds
+		if size := list.LocateEnd() - start; size <= maxShortListBits {
+			shortLists = shortLists[:len(shortLists)+1]
+			s.TrackBits(start, size)
+			s.prefetches.addRange(start, size)
+			continue
+		}
+		longLists = append(longLists, *list)
+		s.prefetches.addPosition(list.LocateSample(list.SelectBucket(from)))
+		s.prefetches.addPosition(list.LocateSample(list.SelectBucket(end)))
+	}
+	return shortLists, longLists
 }
 
-// flushRanks stores the ranks of the batch in s.selections, and empties it.
-func (s *Searcher) flushRanks() {
-	batch := &s.ranks
-	if batch.length == 0 {
-		return
+// prefetchBuckets prefetches the buckets and low bits of both ranks of each list.
+func (s *Searcher) prefetchBuckets(lists []rankedList) {
+	for i := range lists {
+		list := &lists[i]
+		for _, limit := range &list.limits {
+			bucket := list.SelectBucket(limit)
+			sample, distance := list.LoadSample(s.Data, bucket), bucket%segment.SampleInterval
+			// A bucket has a mean of at least half a value, and at most one unless the list has no low bits.
+			s.prefetches.addEnds(list.BucketsStart+bucket-distance+sample, 2*distance+64)
+			s.prefetches.addEnds(list.LowsStart+(sample+distance/2)*list.LowWidth, distance/2*list.LowWidth)
+		}
 	}
-	batch.prefetchRanks(&s.Reader, &s.prefetches)
-	for i, boundIndex := range batch.boundIndexes[:batch.length] {
-		list := segment.LayOutList(batch.listStarts[i], batch.listCounts[i], s.HeightCount)
-		s.selections[boundIndex/2].bounds[boundIndex%2] = s.CountBelow(&list, batch.limits[i])
-	}
-	batch.length = 0
-}
-
-// prefetchRanks prefetches the samples, and then the buckets and low bits.
-func (b *rankBatch) prefetchRanks(reader *segment.Reader, prefetches *prefetchQueue) {
-	for i, limit := range b.limits[:b.length] {
-		list := segment.LayOutList(b.listStarts[i], b.listCounts[i], reader.HeightCount)
-		prefetches.addRange(list.LocateSample(list.SelectBucket(limit)), 64)
-	}
-	prefetches.prefetchLines(reader, 1)
-	for i, limit := range b.limits[:b.length] {
-		list := segment.LayOutList(b.listStarts[i], b.listCounts[i], reader.HeightCount)
-		bucket := list.SelectBucket(limit)
-		sample, distance := reader.ReadSample(&list, bucket), bucket%segment.SampleInterval
-		// A bucket has a mean of at least half a value, and at most one unless the list has no low bits.
-		prefetches.addRange(list.BucketsStart+bucket-distance+sample, 2*distance+64)
-		prefetches.addRange(list.LowsStart+(sample+distance/2)*list.LowWidth, distance/2*list.LowWidth)
-	}
-	prefetches.prefetchLines(reader, 1)
+	s.prefetches.prefetchLines(&s.Reader, 1)
 }

@@ -33,12 +33,21 @@ func computeLowWidth(count, heightCount uint64) uint64 {
 }
 
 // LayOutList returns the layout of count values below HeightCount, from bit position start.
-func LayOutList(start, count, heightCount uint64) PostingList {
+func LayOutList(start, count, heightCount uint64) (list PostingList) {
+	list.LayOut(start, count, heightCount)
+	return list
+}
+
+// LayOut is LayOutList in place, for the innermost loops: a copy would wait for the stores of the fields.
+func (l *PostingList) LayOut(start, count, heightCount uint64) {
 	lowWidth := computeLowWidth(count, heightCount)
 	lastBucket := (heightCount - 1) >> (lowWidth % 64)
 	bucketsStart := start + lastBucket/SampleInterval*CountBits(count)
-	return PostingList{count, lowWidth, start, bucketsStart, bucketsStart + count + lastBucket}
+	l.Count, l.LowWidth, l.SamplesStart, l.BucketsStart, l.LowsStart = count, lowWidth, start, bucketsStart, bucketsStart+count+lastBucket
 }
+
+// LocateEnd returns the position after the list.
+func (l *PostingList) LocateEnd() uint64 { return l.LowsStart + l.Count*l.LowWidth }
 
 // ComputeListSize returns the size in bits of the layout that LayOutList returns.
 func ComputeListSize(count, heightCount uint64) uint64 {
@@ -55,12 +64,9 @@ func (l *PostingList) LocateSample(bucket uint64) uint64 {
 	return l.SamplesStart + (max(bucket/SampleInterval, 1)-1)*CountBits(l.Count)
 }
 
-// ReadSample returns the number of values below the last multiple of SampleInterval at or before bucket.
-func (r *Reader) ReadSample(list *PostingList, bucket uint64) uint64 {
-	if bucket < SampleInterval {
-		return 0
-	}
-	return r.ReadBits(list.LocateSample(bucket), CountBits(list.Count))
+// LoadSample returns the number of values below the last multiple of SampleInterval at or before bucket. It tracks nothing.
+func (l *PostingList) LoadSample(data BitString, bucket uint64) uint64 {
+	return TruncateBits(data.LoadBits(l.LocateSample(bucket)), CountBits(l.Count)) &^ MaskIfLess(bucket, SampleInterval)
 }
 
 // CountBelow returns the number of values of list that are less than limit.
@@ -72,41 +78,59 @@ func (r *Reader) CountBelow(list *PostingList, limit uint64) uint64 {
 		return list.Count
 	}
 	bucket := list.SelectBucket(limit)
-	first, end := r.findBucket(list, bucket, r.ReadSample(list, bucket))
-	return r.searchLows(list, first, end, limit)
+	sample := list.LoadSample(r.Data, bucket)
+	first, end := list.findBucket(r.Data, bucket, sample)
+	if bucket >= SampleInterval {
+		r.TrackBits(list.LocateSample(bucket), CountBits(list.Count))
+	}
+	start := bucket - bucket%SampleInterval + sample
+	r.TrackBits(list.BucketsStart+start, bucket+end+1-start)
+	first, end = min(first, list.Count), min(end, list.Count)
+	r.TrackBits(list.LowsStart+first*list.LowWidth, (end-first)*list.LowWidth)
+	return list.searchLows(r.Data, first, end, limit)
 }
 
-// findBucket returns the half-open range of the indexes of the values in a bucket, given the result of ReadSample.
-func (r *Reader) findBucket(list *PostingList, bucket, sample uint64) (first, end uint64) {
-	data, start := r.Data, list.BucketsStart+bucket-bucket%SampleInterval+sample
-	position := start
-	for remaining := bucket % SampleInterval; remaining > 0; position += maxFieldWidth {
-		separators := TruncateBits(^data.LoadBits(position), maxFieldWidth)
-		separatorCount := uint64(bits.OnesCount64(separators))
-		if separatorCount >= remaining {
-			position += selectBit(separators, remaining-1) + 1
-			break
-		}
-		remaining -= separatorCount
+// CountBelowUntracked is CountBelow for a limit below the height count, once the caller has tracked the whole list.
+func (l *PostingList) CountBelowUntracked(data BitString, limit uint64) uint64 {
+	bucket := l.SelectBucket(limit)
+	first, end := l.findBucket(data, bucket, l.LoadSample(data, bucket))
+	return l.searchLows(data, min(first, l.Count), min(end, l.Count), limit)
+}
+
+// findBucket returns the half-open range of the indexes of the values in a bucket, given the result of LoadSample. The range can
+// exceed the list.
+func (l *PostingList) findBucket(data BitString, bucket, sample uint64) (first, end uint64) {
+	// The search starts one bit early, at a separator or in place of one, so that the first bucket needs no branch.
+	remaining := bucket % SampleInterval
+	position := l.BucketsStart + bucket - remaining + sample - 1
+	separators := TruncateBits(^data.LoadBits(position), maxFieldWidth) | 1
+	for count := uint64(bits.OnesCount64(separators)); count <= remaining; count = uint64(bits.OnesCount64(separators)) {
+		remaining, position = remaining-count, position+maxFieldWidth
+		separators = TruncateBits(^data.LoadBits(position), maxFieldWidth)
 	}
-	first = position - list.BucketsStart - bucket
+	position += selectBit(separators, remaining) + 1
+	first = position - l.BucketsStart - bucket
 	for length := uint64(maxFieldWidth); length == maxFieldWidth; position += length {
 		length = uint64(bits.TrailingZeros64(^data.LoadBits(position) | 1<<maxFieldWidth))
 	}
-	r.TrackBits(start, position+1-start)
-	return min(first, list.Count), min(position-list.BucketsStart-bucket, list.Count)
+	return first, position - l.BucketsStart - bucket
 }
 
 // searchLows returns the first index in [first, end) whose value is at least limit, or end. Those values are in the
 // bucket of limit.
-func (r *Reader) searchLows(list *PostingList, first, end, limit uint64) uint64 {
-	low := TruncateBits(limit, list.LowWidth)
-	for first < end {
+func (l *PostingList) searchLows(data BitString, first, end, limit uint64) uint64 {
+	width := l.LowWidth
+	low := TruncateBits(limit, width)
+	for end-first > 2 {
 		middle := (first + end) / 2
-		isBelow := MaskIfLess(r.ReadBits(list.LowsStart+middle*list.LowWidth, list.LowWidth), low)
+		isBelow := MaskIfLess(TruncateBits(data.LoadBits(l.LowsStart+middle*width), width), low)
 		first, end = first+(middle+1-first)&isBelow, middle+(end-middle)&isBelow
 	}
-	return first
+	// Most buckets have at most two values, and their number is unpredictable.
+	position := l.LowsStart + first*width
+	isFirstBelow := MaskIfLess(TruncateBits(data.LoadBits(position), width), low) & MaskIfLess(first, end)
+	isSecondBelow := MaskIfLess(TruncateBits(data.LoadBits(position+width), width), low) & MaskIfLess(first+1, end)
+	return first - isFirstBelow - isSecondBelow
 }
 
 // ListCursor reads the values of a list in order.
