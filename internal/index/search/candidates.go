@@ -2,64 +2,53 @@ package search
 
 import "github.com/wuyan-lending/bcr/internal/index/segment"
 
-const (
-	// maxProbedKeys is the most candidates that one step adds to a batch.
-	maxProbedKeys     = 256
-	candidateCapacity = 2 * maxProbedKeys
-)
+const candidateCapacity = 256
 
-// candidateBatch holds key ranges of which a record may have a key.
+// candidate is a key range of which a record may have a key.
+type candidate struct {
+	queryIndex int
+	reference  rangeReference
+	// offsetWidth and groupsStart are those of the record.
+	offsetWidth, groupsStart uint64
+	// The first key of the range belongs in one of groupCount groups from the skip table entry at position.
+	position, groupCount uint64
+}
+
 type candidateBatch struct {
-	queryIndexes [candidateCapacity]int
-	references   [candidateCapacity]rangeReference
-	// offsetWidths and groupsStarts are those of the records.
-	offsetWidths, groupsStarts [candidateCapacity]uint64
-	// The first key of a range belongs in one of groupCounts groups from the skip table entry at positions.
-	positions, groupCounts [candidateCapacity]uint64
-	length                 int
+	elements [candidateCapacity]candidate
+	length   int
 }
 
-func (b *candidateBatch) addCandidate(lookup *recordLookup, reference rangeReference) {
-	i := b.length
-	b.queryIndexes[i], b.references[i] = lookup.queryIndex, reference
-	b.offsetWidths[i], b.groupsStarts[i] = lookup.OffsetWidth, lookup.GroupsStart
-	b.positions[i], b.groupCounts[i] = lookup.TableStart, lookup.GroupCount
-	b.length++
-}
-
-// probeFilter adds the range of each of the probed keys [firstKey, endKey) of plan that passes the key filter of lookup.
-func (b *candidateBatch) probeFilter(reader *segment.Reader, lookup *recordLookup, plan *queryPlan, firstKey, endKey int) {
-	filter, shift := reader.Data[lookup.FilterStart/8:], lookup.FilterStart%8
-	isLarge := 64*lookup.FilterWordCount > segment.PageBits
-	if !isLarge {
-		reader.TrackBits(lookup.FilterStart, 64*lookup.FilterWordCount)
+func (s *Searcher) addCandidate(lookup *recordLookup, reference rangeReference) {
+	if s.candidates.length == candidateCapacity {
+		s.flushCandidates()
 	}
-	for i := firstKey; i < endKey; i++ {
-		position := 64 * segment.SelectFilterWord(plan.keyHashes[i], lookup.FilterWordCount)
-		if isLarge {
-			reader.TrackBits(lookup.FilterStart+position, 64)
-		}
-		if plan.keyMasks[i]&^(filter.LoadBits(position)>>shift|filter.LoadBits(position+8)<<(8-shift)) == 0 {
-			b.addCandidate(lookup, plan.probedRanges[i])
-		}
-	}
+	added := &s.candidates.elements[s.candidates.length]
+	added.queryIndex, added.reference, added.offsetWidth, added.groupsStart = lookup.queryIndex, reference, lookup.OffsetWidth, lookup.GroupsStart
+	// Each group has at least one key, so the busiest keys need no search even in the longest table.
+	added.position, added.groupCount = lookup.TableStart, min(lookup.GroupCount, reference.getFirstKeyID()+1)
+	s.candidates.length++
 }
 
-// findGroups bisects the skip tables in lockstep until each candidate has one group.
+// findGroups bisects the skip tables in lockstep until each candidate has one group. No branch depends on a table.
 func (b *candidateBatch) findGroups(target *segment.Segment) {
-	for i, reference := range b.references[:b.length] {
-		// Each group has at least one key, so the busiest keys need no search even in the longest table.
-		b.groupCounts[i] = min(b.groupCounts[i], reference.getFirstKeyID()+1)
+	var pendingIndexes [candidateCapacity]uint8
+	pendingCount := uint64(0)
+	for i := range b.elements[:b.length] {
+		pendingIndexes[uint8(pendingCount)] = uint8(i)
+		pendingCount -= segment.MaskIfLess(1, b.elements[i].groupCount)
 	}
-	for isSearching := true; isSearching; {
-		isSearching = false
-		for i, groupCount := range b.groupCounts[:b.length] {
-			if half := groupCount / 2; half > 0 {
-				distance := half * (target.KeyWidth + b.offsetWidths[i])
-				isBefore := segment.MaskIfLess(b.references[i].getFirstKeyID(), target.ReadFirstKeyID(b.positions[i]+distance))
-				b.positions[i] += distance &^ isBefore
-				b.groupCounts[i], isSearching = groupCount-half, true
-			}
+	for data, keyWidth := target.Data, target.KeyWidth; pendingCount > 0; {
+		indexes := pendingIndexes[:pendingCount]
+		pendingCount = 0
+		for _, i := range indexes {
+			pending := &b.elements[i]
+			half := pending.groupCount / 2
+			distance := half * (keyWidth + pending.offsetWidth)
+			isBefore := segment.MaskIfLess(pending.reference.getFirstKeyID(), segment.TruncateBits(data.LoadBits(pending.position+distance), keyWidth))
+			pending.position, pending.groupCount = pending.position+distance&^isBefore, pending.groupCount-half
+			pendingIndexes[uint8(pendingCount)] = i
+			pendingCount -= segment.MaskIfLess(1, pending.groupCount)
 		}
 	}
 }
@@ -73,20 +62,16 @@ func (s *Searcher) flushCandidates() {
 	s.prefetches.prefetchLines(&s.Reader, 1)
 	batch.findGroups(s.Segment)
 	for i := range batch.length {
-		if i == 0 || batch.references[i] != batch.references[i-1] || batch.queryIndexes[i] != batch.queryIndexes[i-1] {
-			s.scanSkipTable(i)
-		}
+		s.scanSkipTable(&batch.elements[i])
 	}
 	s.openSelections(selectionCount)
 	batch.length = 0
 }
 
-// scanSkipTable adds a selection for each group that may have a key of a candidate.
-func (s *Searcher) scanSkipTable(candidateIndex int) {
-	batch := &s.candidates
-	queryIndex, position := batch.queryIndexes[candidateIndex], batch.positions[candidateIndex]
-	offsetWidth, groupsStart := batch.offsetWidths[candidateIndex], batch.groupsStarts[candidateIndex]
-	keys := s.getQueryPlan(queryIndex).getRange(batch.references[candidateIndex])
+// scanSkipTable adds a selection for each group that may have a key of found.
+func (s *Searcher) scanSkipTable(found *candidate) {
+	queryIndex, position, offsetWidth, groupsStart := found.queryIndex, found.position, found.offsetWidth, found.groupsStart
+	keys := s.getQueryPlan(queryIndex).getRange(found.reference)
 	for entrySize := s.KeyWidth + offsetWidth; ; {
 		firstKeyID, groupOffset := s.ReadTableEntry(position, offsetWidth)
 		s.addSelection(queryIndex, keys, firstKeyID, groupsStart+groupOffset)

@@ -13,7 +13,7 @@ const (
 	// prefetchedGroupSize covers the header and the tags of a sparse group.
 	prefetchedGroupSize = 3 * cacheLineSize
 	// prefetchedTableSize, for each candidate, is the size up to which a skip table is prefetched whole.
-	prefetchedTableSize = 4 * cacheLineSize
+	prefetchedTableSize = 8 * cacheLineSize
 )
 
 // recordLookup is the search for the keys of a query in the record of its owner.
@@ -84,21 +84,21 @@ func (s *Searcher) openRecords() {
 	for i := range s.lookups {
 		lookup := &s.lookups[i]
 		if lookup.Open(&s.Reader, lookup.offset); s.Err == nil && lookup.FilterWordCount > 0 {
-			s.prefetchFilter(lookup, s.getQueryPlan(lookup.queryIndex).keyHashes)
+			s.prefetchFilter(lookup, s.getQueryPlan(lookup.queryIndex).keyProbes)
 		}
 	}
 	s.prefetches.prefetchLines(&s.Reader, 1)
 }
 
 // prefetchFilter prefetches the whole key filter or the word of each key, whichever is fewer cache lines.
-func (s *Searcher) prefetchFilter(lookup *recordLookup, hashes []uint64) {
+func (s *Searcher) prefetchFilter(lookup *recordLookup, probes []keyProbe) {
 	switch {
-	case len(hashes) == 0:
-	case 64*lookup.FilterWordCount <= uint64(len(hashes))*cacheLineBits:
+	case len(probes) == 0:
+	case 64*lookup.FilterWordCount <= uint64(len(probes))*cacheLineBits:
 		s.prefetches.addRange(lookup.FilterStart, 64*lookup.FilterWordCount)
 	default:
-		for _, hash := range hashes {
-			s.prefetches.addRange(lookup.FilterStart+64*segment.SelectFilterWord(hash, lookup.FilterWordCount), 64)
+		for _, probe := range probes {
+			s.prefetches.addEnds(lookup.FilterStart+64*segment.SelectFilterWord(probe.hash, lookup.FilterWordCount), 64)
 		}
 	}
 }
@@ -113,8 +113,7 @@ func (s *Searcher) findSelections() {
 		}
 		onlyKeyID, _ := s.ReadTableEntry(lookup.TableStart, 0)
 		if reference, ok := plan.findRange(onlyKeyID); ok {
-			s.reserveCandidates()
-			s.candidates.addCandidate(lookup, reference)
+			s.addCandidate(lookup, reference)
 		}
 	}
 	s.flushCandidates()
@@ -122,31 +121,30 @@ func (s *Searcher) findSelections() {
 
 // addCandidates adds the ranges of plan of which the record of lookup may have a key.
 func (s *Searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
-	var addedCount int
-	for firstKey, endKey := 0, 0; firstKey < len(plan.probedRanges); firstKey = endKey {
-		// All keys of a range go into one batch, which drops the repetitions of a candidate.
-		endKey = min(firstKey+maxProbedKeys, len(plan.probedRanges))
-		for endKey < len(plan.probedRanges) && plan.probedRanges[endKey] == plan.probedRanges[endKey-1] {
-			endKey--
+	addedCount, probes := len(plan.unprobedRanges), plan.keyProbes
+	isLarge := 64*lookup.FilterWordCount > segment.PageBits
+	if !isLarge && len(probes) > 0 {
+		s.TrackBits(lookup.FilterStart, 64*lookup.FilterWordCount)
+	}
+	filter, shift, wordCount := s.Data[min(lookup.FilterStart/8, uint64(len(s.Data))):], lookup.FilterStart%8, lookup.FilterWordCount
+	for _, probed := range plan.probedRanges {
+		for _, probe := range probes[:probed.keyCount] {
+			position := 64 * segment.SelectFilterWord(probe.hash, wordCount)
+			if isLarge {
+				s.TrackBits(lookup.FilterStart+position, 64)
+			}
+			if probe.mask&^(filter.LoadBits(position)>>shift|filter.LoadBits(position+8)<<(8-shift)) == 0 {
+				s.addCandidate(lookup, probed.reference)
+				addedCount++
+				break
+			}
 		}
-		s.reserveCandidates()
-		addedCount -= s.candidates.length
-		s.candidates.probeFilter(&s.Reader, lookup, plan, firstKey, endKey)
-		addedCount += s.candidates.length
+		probes = probes[probed.keyCount:]
 	}
 	for _, reference := range plan.unprobedRanges {
-		s.reserveCandidates()
-		s.candidates.addCandidate(lookup, reference)
-		addedCount++
+		s.addCandidate(lookup, reference)
 	}
 	if tableSize := lookup.GroupsStart - lookup.TableStart; tableSize <= uint64(addedCount)*prefetchedTableSize*8 {
 		s.prefetches.addRange(lookup.TableStart, tableSize)
-	}
-}
-
-// reserveCandidates makes room for maxProbedKeys more candidates.
-func (s *Searcher) reserveCandidates() {
-	if s.candidates.length >= maxProbedKeys {
-		s.flushCandidates()
 	}
 }

@@ -28,12 +28,20 @@ type queryPlan struct {
 	ranges []keyRange
 	// unprobedRanges are searched in every record.
 	unprobedRanges []rangeReference
-	// For each key of the other ranges, probedRanges has its range, and keyHashes and keyMasks its results of HashKey.
-	probedRanges        []rangeReference
-	keyHashes, keyMasks []uint64
+	// probedRanges are searched only in a record whose key filter passes one of their keys. keyProbes has those keys, range by range.
+	probedRanges []probedRange
+	keyProbes    []keyProbe
 	// selections are the postings that a filter without slots selects.
 	selections []selection
 	owners     ownerScan
+}
+
+// keyProbe is the result of segment.HashKey.
+type keyProbe struct{ hash, mask uint64 }
+
+type probedRange struct {
+	reference rangeReference
+	keyCount  int
 }
 
 // newQueryPlan sorts keyIDs.
@@ -55,9 +63,10 @@ func (p *queryPlan) addRange(keys keyRange, keyIDs []uint64) {
 		p.unprobedRanges = append(p.unprobedRanges, reference)
 		return
 	}
+	p.probedRanges = append(p.probedRanges, probedRange{reference, len(keyIDs)})
 	for _, keyID := range keyIDs {
 		hash, mask := segment.HashKey(keyID)
-		p.probedRanges, p.keyHashes, p.keyMasks = append(p.probedRanges, reference), append(p.keyHashes, hash), append(p.keyMasks, mask)
+		p.keyProbes = append(p.keyProbes, keyProbe{hash, mask})
 	}
 }
 
@@ -78,7 +87,7 @@ func (p *queryPlan) findRange(keyID uint64) (reference rangeReference, ok bool) 
 
 // estimateSize returns about the bytes that the plan takes in a cache.
 func (p *queryPlan) estimateSize() int {
-	size := 256 + 128*len(p.selections) + 32*len(p.probedRanges)
+	size := 256 + 128*len(p.selections) + 32*len(p.keyProbes)
 	for i := range p.ranges {
 		size += 64 + 8*len(p.ranges[i].bitmap)
 	}

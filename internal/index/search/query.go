@@ -161,7 +161,7 @@ func (s *Searcher) AppendHeights(heights []uint64, target *Target, scope *claim.
 func (s *Searcher) readSegment(target *segment.Segment, search func()) error {
 	err := segment.CatchPageFaults(func() error { search(); return s.VerifyReadPages() }, target)
 	if err != nil { // A page fault interrupts a search, which leaves unfinished work in its batches.
-		s.candidates, s.prefetches = candidateBatch{}, prefetchQueue{}
+		s.candidates.length, s.prefetches = 0, nil
 	}
 	return err
 }
