@@ -275,7 +275,8 @@ func (r *Reader) checkCovered(scope *claim.Scope) error {
 		return err
 	}
 	missing := HeightRange{From: scope.FromHeight, Through: scope.ThroughHeight}
-	for _, span := range r.spans {
+	for i := range r.spans {
+		span := &r.spans[i]
 		if span.Through < missing.From {
 			continue
 		}

@@ -27,11 +27,14 @@ func joinSegments(segments []*search.Target) (spans []segmentSpan) {
 }
 
 // checkScope returns an error if scope belongs to another source or shard.
-func (s segmentSpan) checkScope(scope *claim.Scope) error {
+func (s *segmentSpan) checkScope(scope *claim.Scope) error {
 	shard := s.first.Summary.Shard
 	if !shard.Contains(scope.Subject) {
 		return apierror.New(apierror.FailedPrecondition, "the scope belongs to shard %s, but this index is shard %s",
 			Shard{Index: segment.SelectShard(scope.Subject, shard.Count), Count: shard.Count}, shard)
+	}
+	if scope.SourceID == s.first.Summary.SourceID {
+		return nil
 	}
 	return s.first.CheckIdentity(scope.SourceID, shard)
 }

@@ -58,13 +58,12 @@ func (k *keyRange) findNextKey(keyID uint64) uint64 {
 	}
 }
 
-// selectTags returns the tags of a dense group that stand for ids of the range.
-func (k *keyRange) selectTags(group *segment.PostingGroup) (tags segment.TagSet) {
+// selectTags adds to the empty tags those of a dense group that stand for ids of the range.
+func (k *keyRange) selectTags(group *segment.PostingGroup, tags *segment.TagSet) {
 	tagCount := uint64(1) << (group.TagWidth % 64)
 	for tag := uint64(0); tag < tagCount; tag += 64 {
 		tags[tag/64] = k.getBits(group.FirstKeyID+tag, tagCount)
 	}
-	return tags
 }
 
 // matchPostings sets bit i of its result if the key of posting i of a sparse group is in keys.

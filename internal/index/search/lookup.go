@@ -126,7 +126,7 @@ func (s *Searcher) addCandidates(lookup *recordLookup, plan *queryPlan) {
 	if !isLarge && len(probes) > 0 {
 		s.TrackBits(lookup.FilterStart, 64*lookup.FilterWordCount)
 	}
-	filter, shift, wordCount := s.Data[min(lookup.FilterStart/8, uint64(len(s.Data))):], lookup.FilterStart%8, lookup.FilterWordCount
+	filter, shift, wordCount := s.Data[lookup.FilterStart/8:], lookup.FilterStart%8, lookup.FilterWordCount
 	for _, probed := range plan.probedRanges {
 		for _, probe := range probes[:probed.keyCount] {
 			position := 64 * segment.SelectFilterWord(probe.hash, wordCount)

@@ -49,16 +49,16 @@ func (s *Searcher) matchKeys(selected *selection) bool {
 	case selected.TagWidth == 0:
 		return selected.keys.hasKey(selected.FirstKeyID)
 	case selected.IsDense():
-		return selected.keys.selectTags(&selected.PostingGroup) != segment.TagSet{}
+		return selected.FirstKeyID <= selected.keys.last && selected.keys.findNextKey(selected.FirstKeyID)-selected.FirstKeyID < 1<<selected.TagWidth
 	}
 	selected.matches = s.matchPostings(&selected.PostingGroup, selected.keys)
 	return selected.matches != 0
 }
 
-// prefetchTags prefetches what countSelection reads.
+// prefetchTags prefetches what countSelection reads, unless openSelections has.
 func (s *Searcher) prefetchTags() {
 	for i := range s.selections {
-		if selected := &s.selections[i]; selected.IsDense() && selected.bounds[0] < selected.bounds[1] {
+		if selected := &s.selections[i]; selected.Count*selected.TagWidth > prefetchedGroupSize*8 && selected.IsDense() && selected.bounds[0] < selected.bounds[1] {
 			s.prefetches.addCountedTags(selected.LayOutRows(), selected.bounds[0], selected.bounds[1])
 		}
 	}
@@ -70,10 +70,11 @@ func (s *Searcher) countSelection(selected *selection) uint64 {
 	// Only a malformed list has descending bounds.
 	first, end := min(selected.bounds[0], selected.bounds[1]), selected.bounds[1]
 	switch {
-	case selected.TagWidth == 0:
+	case selected.TagWidth == 0 || first == end:
 		return end - first
 	case selected.IsDense():
-		tags := selected.keys.selectTags(&selected.PostingGroup)
+		var tags segment.TagSet
+		selected.keys.selectTags(&selected.PostingGroup, &tags)
 		return s.CountTags(selected.LayOutRows(), &tags, first, end)
 	}
 	return uint64(bits.OnesCount64(segment.TruncateBits(uint64(selected.matches), end) >> (first % 64)))
