@@ -18,6 +18,8 @@ const (
 	// deadlineSpreadMs is how far rendezvous hashing may reorder the deadlines of a queue.
 	deadlineSpreadMs = 1000
 	summaryInterval  = time.Second
+	// maxDecodedCounts queued counts keep their decoded records, which take three times the memory. A busy feed sends that many at once.
+	maxDecodedCounts = 3
 	// The mean time between refutations while no replica has a quorum. A message of the feed ends the wait.
 	minOutageDelay, maxOutageDelay = 500 * time.Millisecond, 10 * time.Second
 )
@@ -129,8 +131,8 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 		}
 	}
 	for _, count := range message.tasks {
-		if len(c.queues[count.kind]) > 0 || !c.canStart(count.kind) {
-			count.releaseRecords() // Decoded records take three times the memory.
+		if len(c.queues[count.kind]) >= maxDecodedCounts {
+			count.releaseRecords()
 		}
 		// A watcher that signs nothing defers what it is only a backup for, so that it stays current for its assigned claims.
 		if count.kind == backupCount && c.sweeper.Key == nil && !c.sweeper.isSeries && c.openWeight >= maxBackupWeight {

@@ -123,9 +123,17 @@ func (t filterTable) decodeMessage(response *bcrv1.StreamSweepResponse, buffer *
 	if message.omissions, err = claim.DecodeStoredOmissions(response.GetStoredOmissions()); err != nil {
 		return message, err
 	}
+	var recentFilters [8]struct { // Most claims have one of a few filters, and this is faster than the map.
+		id     uint64
+		filter *claim.Filter
+	}
 	for i := range buffer.records {
 		record := &buffer.records[i]
-		if message.filters[i] = t[record.FilterID]; message.filters[i] == nil {
+		recent := &recentFilters[record.FilterID%uint64(len(recentFilters))]
+		if recent.filter == nil || recent.id != record.FilterID {
+			recent.id, recent.filter = record.FilterID, t[record.FilterID]
+		}
+		if message.filters[i] = recent.filter; recent.filter == nil {
 			return message, fmt.Errorf("claim %d has the undefined filter_id %d", record.Sequence, record.FilterID)
 		}
 	}

@@ -43,7 +43,7 @@ type task struct {
 	claims []sealedClaim
 	// packed, unless nil, is the message whose first claimCount records are the claims.
 	packed *feedMessage
-	// decoded has the records of packed, or is nil once the task has had to wait for another one, or has been unpacked.
+	// decoded has the records of packed, or is nil once the task has been queued behind maxDecodedCounts, or unpacked.
 	decoded *recordBuffer
 	// parts is nil, or has the tasks that a merged count replaces.
 	parts []*task
