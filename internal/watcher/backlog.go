@@ -5,7 +5,8 @@ import "math"
 // Weights approximate the bytes of a claim, and of a decoded filter with its terms.
 const (
 	claimWeight, filterWeight, termWeight = 512, 1024, 256
-	packedClaimWeight                     = 128
+	// A packed claim is a record of about 30 bytes and a pointer. So maxBackupWeight is 5 s of 60,000 claims a second.
+	packedClaimWeight = 48
 	// With open claims of maxOpenWeight unresolved, the watcher stops reading the feed.
 	maxOpenWeight = 64 << 20
 	// From maxBackupWeight, a watcher without a key keeps only the range of the further claims that are not assigned to it.

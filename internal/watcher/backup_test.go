@@ -146,7 +146,7 @@ func TestDesignatedWatchersDivideABacklogOfRefutations(t *testing.T) {
 }
 
 func TestWatcherThatIsFarBehindRefutesAssignedClaimsAtOnceAndDeferredOnesLater(t *testing.T) {
-	const backlogCount = 150_000
+	const backlogCount = 400_000
 	runWithFixture(t, func(f *fixture) {
 		f.index.scopeLatency, f.registry.assignedCount = time.Millisecond, backlogCount+1
 		for range backlogCount {
