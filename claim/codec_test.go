@@ -27,6 +27,11 @@ func TestPositionsFindExactlyTheMembers(t *testing.T) {
 	for _, positionCount := range []int{0, 1, 63, 64, 65, 128, 129, claim.MaxMembers} {
 		expected := drawPositions(positionCount)
 		encoded := claim.EncodePositions(expected)
+		require.Equal(t, positionCount, encoded.GetCount())
+		for index := 0; index < positionCount; index += 1 + positionCount/50 {
+			first := slices.IndexFunc(expected, func(position ledger.Position) bool { return position.Height == expected[index].Height })
+			require.Equal(t, expected[first:], slices.Collect(encoded.VisitFrom(expected[index].Height)))
+		}
 		require.LessOrEqual(t, len(encoded), 4+positionCount*41/10)
 		decoded, err := encoded.Decode()
 		require.NoError(t, err)

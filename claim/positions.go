@@ -3,6 +3,7 @@ package claim
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"sort"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -64,6 +65,27 @@ func (p Positions) Decode() ([]ledger.Position, error) {
 	return positions, nil
 }
 
+// GetCount returns the number of positions, or 0 if it is impossible for the size of p.
+func (p Positions) GetCount() int { return p.parseTable().count }
+
+// VisitFrom yields the positions at height and above, in ascending order. It does not validate p.
+func (p Positions) VisitFrom(height uint64) iter.Seq[ledger.Position] {
+	return func(yield func(ledger.Position) bool) {
+		table := p.parseTable()
+		run := table.findRun(func(first ledger.Position) bool { return first.Height >= height })
+		reader := table.openRun(run)
+		var current ledger.Position
+		for index := run * runLength; index < table.count; index++ {
+			if index%runLength == 0 {
+				current.Height = 0
+			}
+			if current = reader.readPosition(current.Height); reader.failed || current.Height >= height && !yield(current) {
+				return
+			}
+		}
+	}
+}
+
 // Contains reports whether position is a member's.
 func (p Positions) Contains(position ledger.Position) bool {
 	_, found := p.Find(position)
@@ -81,10 +103,7 @@ func (p Positions) CheckAbsence(position ledger.Position) error {
 // Find returns the index of the member at position, and whether there is one. It does not validate p.
 func (p Positions) Find(position ledger.Position) (int, bool) {
 	table := p.parseTable()
-	run := sort.Search(len(table.offsets)/runOffsetSize, func(run int) bool {
-		next := table.openRun(run + 1)
-		return next.readPosition(0).Compare(position) > 0
-	})
+	run := table.findRun(func(first ledger.Position) bool { return first.Compare(position) > 0 })
 	reader := table.openRun(run)
 	var current ledger.Position
 	for index := run * runLength; index < min(table.count, (run+1)*runLength); index++ {
@@ -111,6 +130,14 @@ func (p Positions) parseTable() positionTable {
 	}
 	offsetsSize := (count - 1) / runLength * runOffsetSize
 	return positionTable{count: int(count), offsets: reader.rest[:offsetsSize], runs: reader.rest[offsetsSize:]}
+}
+
+// findRun returns the run before the first one whose first position satisfies isTooLate, or else the last run.
+func (t *positionTable) findRun(isTooLate func(first ledger.Position) bool) int {
+	return sort.Search(len(t.offsets)/runOffsetSize, func(run int) bool {
+		next := t.openRun(run + 1)
+		return isTooLate(next.readPosition(0))
+	})
 }
 
 func (t *positionTable) openRun(run int) varintReader {

@@ -16,7 +16,10 @@ type Bound struct {
 
 // Compare orders bounds as the ledger orders events.
 func (b Bound) Compare(other Bound) int {
-	return cmp.Or(cmp.Compare(b.Height, other.Height), cmp.Compare(b.LogIndex, other.LogIndex))
+	if b.Height != other.Height {
+		return cmp.Compare(b.Height, other.Height)
+	}
+	return cmp.Compare(b.LogIndex, other.LogIndex)
 }
 
 // IsBefore reports whether b precedes other.

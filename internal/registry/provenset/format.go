@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -23,7 +25,6 @@ const (
 	chunkTable    table = 'c' // wallet, stream, highest position that the chunk may hold -> entries
 	pendingTable  table = 'p' // wallet, through height, sequence -> the rest of the outline
 	separateTable table = 's' // likewise
-	rootTable     table = 'r' // wallet, unfreeze epoch, members root -> (), for each claim that was merged in its turn
 	extractTable  table = 'x' // sequence -> compressed members
 )
 
@@ -46,10 +47,6 @@ func (t table) makeKey(wallet common.Address, numbers ...uint64) []byte {
 
 func (t table) makeOutlineKey(outline *registry.ClaimOutline) []byte {
 	return t.makeKey(outline.Wallet, outline.ThroughHeight, uint64(outline.Sequence))
-}
-
-func makeRootKey(outline *registry.ClaimOutline) []byte {
-	return append(rootTable.makeKey(outline.Wallet, outline.UnfreezeEpoch), outline.MembersRoot[:]...)
 }
 
 func makeExtractKey(sequence registry.Sequence) []byte {
@@ -95,7 +92,7 @@ func encodeOutline(outline *registry.ClaimOutline) []byte {
 	return encoded
 }
 
-// readOutline decodes the current key of pendingTable or separateTable. The result has no ID and no MembersRoot.
+// readOutline decodes the current key of pendingTable or separateTable. The result has no ID.
 func (c *cursor) readOutline() (*registry.ClaimOutline, error) {
 	key, value := c.iterator.Key(), varintReader{unread: c.getValue()}
 	if len(key) != outlineKeySize {
@@ -175,6 +172,7 @@ func encodeChunk(dst []byte, entries []entry) []byte {
 // readChunk appends the entries of the current chunk to dst.
 func (c *cursor) readChunk(dst []entry) ([]entry, error) {
 	value, next := varintReader{unread: c.getValue()}, entry{}
+	dst = slices.Grow(dst, min(len(value.unread)/2, maxChunkLength))
 	for len(value.unread) > 0 {
 		next.Height += value.readNumber()
 		flagged := value.readNumber()
@@ -195,7 +193,7 @@ type varintReader struct {
 }
 
 func (r *varintReader) readNumber() uint64 {
-	number, size := binary.Uvarint(r.unread)
+	number, size := protowire.ConsumeVarint(r.unread) // It is unrolled, unlike binary.Uvarint.
 	r.unread, r.isMalformed = r.unread[max(size, 0):], r.isMalformed || size <= 0
 	return number
 }

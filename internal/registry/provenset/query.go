@@ -3,6 +3,7 @@ package provenset
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -182,8 +183,8 @@ func (s *search) addRun(run []entry) {
 		return
 	}
 	keptCount := countEntriesBefore(s.entries, run[0].Bound)
-	s.spare = append(s.spare[:0], s.entries[keptCount:]...)
-	s.entries = uniteEntries(s.entries[:keptCount], s.spare, run[:min(len(run), s.maxCount)])
+	run, s.spare = run[:min(len(run), s.maxCount)], append(s.spare[:0], s.entries[keptCount:]...)
+	s.entries = uniteEntries(slices.Grow(s.entries[:keptCount], len(s.spare)+len(run)), s.spare, run)
 	if len(s.entries) >= s.maxCount {
 		s.entries = s.entries[:s.maxCount]
 		last := s.entries[s.maxCount-1]
@@ -191,8 +192,11 @@ func (s *search) addRun(run []entry) {
 	}
 }
 
-// addChunks alternates between the filter's groups and the wallet's streams, so the smaller number bounds its seeks.
-func (s *search) addChunks() error {
+func (s *search) addChunks() error { return s.visitStreams(s.addRun) }
+
+// visitStreams calls visit with the first entries within s.bounds of each stream that matches the filter, at least s.maxCount if there are
+// that many. It alternates between the filter's groups and the wallet's streams, so the smaller number bounds its seeks.
+func (s *search) visitStreams(visit func(run []entry)) error {
 	compareGroups := func(left, right claim.TermGroup) int {
 		return cmp.Or(left.Contract.Cmp(right.Contract), left.Topic0.Cmp(right.Topic0))
 	}
@@ -208,16 +212,18 @@ func (s *search) addChunks() error {
 			continue
 		}
 		if found.Slots&groups[0].Slots != 0 {
-			if err := cmp.Or(s.yieldWorker(), s.addStream(found)); err != nil {
+			if err := cmp.Or(s.yieldWorker(), s.readStream(found)); err != nil {
 				return err
 			}
+			visit(s.run)
 		}
 		target = stream{found.TermGroup, found.unfreezeEpoch + 1}
 	}
 	return nil
 }
 
-func (s *search) addStream(selected stream) (err error) {
+// readStream sets s.run.
+func (s *search) readStream(selected stream) (err error) {
 	s.run = s.run[:0]
 	for isValid := s.reader.seekChunk(s.Wallet, selected, s.bounds.From); isValid; isValid = s.reader.nextKey() {
 		_, bound, keyErr := s.reader.readChunkKey()
@@ -225,15 +231,25 @@ func (s *search) addStream(selected stream) (err error) {
 		if s.run, err = s.reader.readChunk(s.run); err != nil || keyErr != nil {
 			return cmp.Or(keyErr, err)
 		}
-		s.run = s.run[:previousCount+len(slices.DeleteFunc(s.run[previousCount:], func(next entry) bool {
-			return next.sequence > s.view.LastSequence() || next.IsBefore(s.bounds.From) || s.view.IsBlockRevoked(selected.unfreezeEpoch, next.Height)
-		}))]
+		s.run = s.run[:previousCount+len(s.removeInvisibleEntries(s.run[previousCount:], selected.unfreezeEpoch))]
 		if len(s.run) >= s.maxCount || !bound.IsBefore(s.bounds.End) || s.view.IsBlockRevoked(selected.unfreezeEpoch, bound.Height) {
 			break
 		}
 	}
-	s.addRun(s.run)
 	return nil
+}
+
+// removeInvisibleEntries removes the entries of a chunk that are outside s.bounds, newer than the view or revoked.
+func (s *search) removeInvisibleEntries(chunk []entry, unfreezeEpoch uint64) []entry {
+	within := chunk[countEntriesBefore(chunk, s.bounds.From):countEntriesBefore(chunk, s.bounds.End)]
+	validCount := sort.Search(len(within), func(i int) bool { return s.view.IsBlockRevoked(unfreezeEpoch, within[i].Height) })
+	visible, lastSequence := chunk[:0], s.view.LastSequence()
+	for _, next := range within[:validCount] {
+		if next.sequence <= lastSequence {
+			visible = append(visible, next)
+		}
+	}
+	return visible
 }
 
 func (s *search) addSeparateClaims() error { return s.addStoredClaims(separateTable) }
@@ -317,18 +333,19 @@ func (s *search) findOverlap(filterID uint64) (overlap, error) {
 	return shared, nil
 }
 
-// visitPositions visits nothing if the replica has deleted the positions.
+// visitPositions visits at least the positions within s.bounds, and nothing if the replica has deleted the positions.
 func (s *search) visitPositions(outline *registry.ClaimOutline, visit func(ledger.Position)) (hasPositions bool, _ error) {
 	encoded, err := s.view.FindPositions(outline.Sequence)
 	if encoded == nil || err != nil {
 		return false, err
 	}
-	positions, err := encoded.Decode()
-	if err != nil || len(positions) != int(outline.MemberCount) {
-		return false, apierror.New(apierror.Internal, "claim %d has %d members, and %d valid positions", outline.Sequence, outline.MemberCount, len(positions))
+	if count := encoded.GetCount(); count != int(outline.MemberCount) {
+		return false, apierror.New(apierror.Internal, "claim %d has %d members, and %d positions", outline.Sequence, outline.MemberCount, count)
 	}
-	s.run = slices.Grow(s.run, min(len(positions), s.maxCount))
-	for _, position := range positions {
+	for position := range encoded.VisitFrom(s.bounds.From.Height) {
+		if !getBound(position).IsBefore(s.bounds.End) {
+			break
+		}
 		visit(position)
 	}
 	return true, nil

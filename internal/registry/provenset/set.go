@@ -59,6 +59,7 @@ type Set struct {
 	mergeRequests chan storedOutline
 	// store is nil until Update opens it.
 	store *store
+	updateBuffers
 }
 
 // New returns a Set. It does no I/O.

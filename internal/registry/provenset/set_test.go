@@ -73,6 +73,24 @@ func TestRepeatedMembersAreMergedOnce(t *testing.T) {
 	require.Equal(t, 2, f.countPositions(registrytest.Liquidation), "no claim is pending")
 }
 
+func TestClaimWithinMergedMembersNeedsNoBody(t *testing.T) {
+	f := newFixture(t)
+	f.AddBlocks(5, liquidation, liquidation, ledgertest.NewEvent(repayment, registrytest.Borrower))
+	sealRange := func(fromHeight, throughHeight uint64) common.Hash {
+		statement := f.NewClaim(fromHeight, throughHeight)
+		statement.Filter = f.NewFilter(registrytest.Liquidation, repayment)
+		return f.Seal(statement).ID
+	}
+	sealRange(0, 0)
+	sealRange(0, 3)
+	f.missingBodies[sealRange(1, 2)] = true
+	f.updateSet()
+	require.Equal(t, 8, f.countPositions(registrytest.Liquidation), "no claim is pending")
+	sealRange(3, 4)
+	f.updateSet()
+	require.Equal(t, 10, f.countPositions(registrytest.Liquidation), "a claim with a new member is merged")
+}
+
 func TestRepeatedMembersCountAgainAfterAnUnfreeze(t *testing.T) {
 	f := newFixture(t)
 	f.AddBlocks(1)

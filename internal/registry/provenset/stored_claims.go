@@ -87,7 +87,7 @@ func (u *updater) mergeStoredClaim(stored storedOutline, readMembers memberReade
 	if err != nil {
 		return err
 	}
-	isMerged, err := u.mergeClaim(outline, body, readMembers)
+	isMerged, err := u.mergeClaim(outline, body, readMembers, nil)
 	if isMerged {
 		u.store.guard.Fail(u.batch.Delete(key, nil))
 	} else if body.Pack.IsArchived && u.config.FetchMembers != nil {

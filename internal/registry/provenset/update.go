@@ -21,6 +21,14 @@ const (
 	maxChunkLength     = 512
 )
 
+// updateBuffers is the memory that successive updates reuse.
+type updateBuffers struct {
+	held, united []entry
+	encoded      []byte
+	positions    []claim.Bound
+	isHeld       []bool
+}
+
 // updater changes a store. It commits its batch before it reads a wallet that the batch has changed.
 type updater struct {
 	*Set
@@ -29,10 +37,8 @@ type updater struct {
 	batch    *pebble.Batch
 	changed  map[common.Address]bool
 	progress progress
-	// mergedCount is the number of the members that it has merged.
-	mergedCount  int
-	held, united []entry
-	encoded      []byte
+	// mergedCount is the number of the members that it has merged or compared.
+	mergedCount int
 	// archived has the stored claims whose bodies mergeArchivedClaims will fetch.
 	archived []archivedClaim
 }
@@ -125,18 +131,16 @@ func (u *updater) addClaim(wallets *registry.WalletReader, outline *registry.Cla
 		u.putValue(separateTable.makeOutlineKey(outline), encodeOutline(outline))
 		return nil
 	}
-	rootKey := makeRootKey(outline)
-	if u.reader.hasKey(rootKey) { // An earlier claim has merged the same members.
-		return nil
+	isHeld, err := u.markHeldMembers(outline)
+	if err != nil || isHeld != nil && !slices.Contains(isHeld, false) {
+		return err
 	}
 	body, err := u.view.GetBody(outline.Sequence)
 	if err != nil {
 		return err
 	}
-	isMerged, err := u.mergeClaim(outline, body, u.config.ReadLocalMembers)
-	if isMerged {
-		u.putValue(rootKey, nil)
-	} else {
+	isMerged, err := u.mergeClaim(outline, body, u.config.ReadLocalMembers, isHeld)
+	if !isMerged {
 		u.putValue(pendingTable.makeOutlineKey(outline), encodeOutline(outline))
 	}
 	return err
@@ -154,11 +158,12 @@ func (u *updater) canStaySeparate(outline *registry.ClaimOutline) (bool, error) 
 }
 
 // mergeClaim adds the members of a claim to the chunks, unless its body is unavailable. If fewer than half of them are new, it also
-// stores those as an extract. So a history decodes at most two members of merged claims for each event.
-func (u *updater) mergeClaim(outline *registry.ClaimOutline, body registry.Body, readMembers memberReader) (isMerged bool, err error) {
+// stores those as an extract. So a history decodes at most two members of merged claims for each event. isHeld is nil, or the result of markHeldMembers.
+func (u *updater) mergeClaim(outline *registry.ClaimOutline, body registry.Body, readMembers memberReader, isHeld []bool) (isMerged bool, err error) {
 	var streams streamGroups
 	members, bodyErr := readMembers(body)
 	if bodyErr == nil {
+		members = removeHeldMembers(members, isHeld)
 		bodyErr = visitMembers(members, func(event *ledger.Event, _ []byte) { streams.addMember(outline, event) })
 	}
 	if bodyErr != nil {
@@ -175,7 +180,7 @@ func (u *updater) mergeClaim(outline *registry.ClaimOutline, body registry.Body,
 		return true, nil
 	}
 	slices.SortFunc(gained, claim.Bound.Compare)
-	var extract []byte
+	extract := make([]byte, 0, len(members))
 	err = visitMembers(members, func(event *ledger.Event, packed []byte) {
 		if len(gained) > 0 && gained[0] == getBound(event.Position) {
 			extract, gained = append(extract, packed...), gained[1:]
