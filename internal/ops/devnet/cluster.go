@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -227,7 +228,7 @@ func (c *Cluster) startReplica(member genesis.Replica) (*Replica, error) {
 	args := append(c.configureHost(int(member.ID)).ListArguments(provision.Node), c.config.NodeArgs...)
 	replica := &Replica{
 		Replica:   member,
-		Process:   c.newProcess(filepath.Base(directory), args),
+		Process:   c.newProcess(filepath.Base(directory), args, c.formatProcessorShare()),
 		Directory: directory,
 		Client:    bcrv1connect.NewRegistryServiceClient(c.httpClient, member.ClientURL, client.WithDefaults()),
 	}
@@ -254,9 +255,19 @@ func (c *Cluster) startWatchers() error {
 	return nil
 }
 
-func (c *Cluster) newProcess(name string, args []string) *Process {
+// formatProcessorShare returns the GOMAXPROCS variable of a replica or gateway. With a processor for every core of a large machine, each
+// would spend a fifth more CPU time, on idle threads and smaller batches. See journal/replica-cpu.md.
+func (c *Cluster) formatProcessorShare() string {
+	const minProcessorCount = 4
+	coreCount := runtime.GOMAXPROCS(0)
+	return fmt.Sprint("GOMAXPROCS=", min(max(coreCount/len(c.Genesis.Replicas), minProcessorCount), coreCount))
+}
+
+// newProcess adds variables to the process's environment, unless that has them.
+func (c *Cluster) newProcess(name string, args []string, variables ...string) *Process {
 	return NewProcess(name, filepath.Join(c.LogDirectory(), name+".log"), func() *exec.Cmd {
 		command := exec.Command(c.config.Binary, args...)
+		command.Env = slices.Concat(variables, os.Environ()) // The last value of a variable counts.
 		if c.config.EditCommand != nil {
 			c.config.EditCommand(name, command)
 		}

@@ -30,7 +30,7 @@ func (c *Cluster) startGateways(ctx context.Context) error {
 		if err := provision.AddGateway(c.Layout, id, url); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		gateway := c.newProcess(filepath.Base(directory), []string{"gateway", "--data-dir", directory})
+		gateway := c.newProcess(filepath.Base(directory), []string{"gateway", "--data-dir", directory}, c.formatProcessorShare())
 		c.Gateways, c.GatewayURLs = append(c.Gateways, gateway), append(c.GatewayURLs, url)
 		if err := gateway.Start(); err != nil {
 			return err

@@ -47,6 +47,7 @@ func (a Assignment) EditCommand(processName string, command *exec.Cmd) {
 	if a.coresPerReplica > 0 {
 		command.Args = append([]string{a.tasksetPath, "--cpu-list", a.formatCoreList(processName), command.Path}, command.Args[1:]...)
 		command.Path = a.tasksetPath
+		command.Env = append(command.Environ(), "GOMAXPROCS=") // The runtime then counts the pinned cores.
 	}
 }
 
