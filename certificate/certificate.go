@@ -61,7 +61,7 @@ func (v Verdict) appendWords(words []common.Hash) []common.Hash {
 	return appendNumbers(append(words, eip712.EncodeAddress(v.Wallet)), uint64(v.Kind), v.FinalHeight, v.SweptHeight, v.SweptTimestamp)
 }
 
-// Certificate is the signed verdict on a wallet, the signed root of a book, or that root with one verdict and its proof.
+// Certificate is the signed verdict or summary of a wallet, the signed root of a book, or that root with one verdict and its proof.
 type Certificate struct {
 	RegistryID                            common.Hash
 	RegistryEpoch, AttestorEpoch, ChainID uint64
@@ -69,6 +69,8 @@ type Certificate struct {
 	Policy                                Policy
 	// Verdict is nil for a whole book.
 	Verdict *Verdict
+	// Summary is signed only without a Verdict and a BookRoot.
+	Summary *Summary
 	// BookRoot is zero if Verdict itself is signed.
 	BookRoot common.Hash
 	Proof    []common.Hash
@@ -78,10 +80,13 @@ type Certificate struct {
 	Successions []Succession
 }
 
-// ComputeDigest returns the EIP-712 digest that Signatures sign. c must have a Verdict or a BookRoot.
+// ComputeDigest returns the EIP-712 digest that Signatures sign. c must have a Verdict, a Summary or a BookRoot.
 func (c *Certificate) ComputeDigest() common.Hash {
 	words := appendNumbers([]common.Hash{c.RegistryID}, c.RegistryEpoch, c.AttestorEpoch, c.ChainID)
 	words = append(words, c.SignerSet.Hash(), c.Policy.Hash())
+	if c.IsSummary() {
+		return summaryType.ComputeDigest(c.Summary.appendWords(words))
+	}
 	if c.IsBook() {
 		return bookType.ComputeDigest(append(words, c.BookRoot))
 	}

@@ -1,6 +1,8 @@
 package certificate
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -18,6 +20,9 @@ func (c *Certificate) ToProto() *bcrv1.Certificate {
 	}
 	if c.Verdict != nil {
 		message.Verdict = c.Verdict.ToProto()
+	}
+	if c.IsSummary() {
+		message.Summary = c.Summary.ToProto()
 	}
 	if c.IsBook() {
 		message.BookRoot = c.BookRoot.Hex()
@@ -50,16 +55,17 @@ func FromProto(message *bcrv1.Certificate) (*Certificate, error) {
 		parsed.Proof = append(parsed.Proof, parser.ParseHash("proof", text))
 	}
 	parsed.Successions = parseSuccessions(&parser, message.GetSuccessions())
-	if message.GetVerdict() != nil {
-		verdict, err := VerdictFromProto(message.GetVerdict())
-		if err != nil {
-			return nil, err
-		}
-		parsed.Verdict = &verdict
-	} else if parser.Err() == nil && !parsed.IsBook() {
-		return nil, apierror.New(apierror.InvalidArgument, "the certificate has neither a verdict nor a book_root")
+	var err error
+	switch {
+	case (message.GetSummary() != nil) == (message.GetVerdict() != nil || parsed.IsBook()):
+		err = apierror.New(apierror.InvalidArgument, "the certificate must have either a summary, or a verdict or a book_root")
+	case message.GetSummary() != nil:
+		parsed.Summary, err = SummaryFromProto(message.GetSummary())
+	case message.GetVerdict() != nil:
+		parsed.Verdict = new(Verdict)
+		*parsed.Verdict, err = VerdictFromProto(message.GetVerdict())
 	}
-	return parsed, parser.Err()
+	return parsed, cmp.Or(parser.Err(), err)
 }
 
 // ToProto returns the API form of p.

@@ -112,8 +112,8 @@ func (c *Certificate) VerifyVerdicts(required Requirements, verdicts []Verdict) 
 
 func (c *Certificate) verifyStatement(required Requirements, sweptTimestamp uint64) error {
 	switch {
-	case c.Verdict == nil && !c.IsBook():
-		return fmt.Errorf("%w: it has neither a verdict nor a book root", ErrWallet)
+	case c.Verdict == nil && !c.IsBook() && !c.IsSummary():
+		return fmt.Errorf("%w: it has no verdict, summary or book root", ErrWallet)
 	case c.RegistryID != required.RegistryID || c.ChainID != required.ChainID:
 		return fmt.Errorf("%w: it names registry %s on chain %d, expected %s on chain %d",
 			ErrRegistry, c.RegistryID, c.ChainID, required.RegistryID, required.ChainID)

@@ -43,8 +43,10 @@ type chainReader struct {
 	connection *chainConnection
 	// Either fixedPolicy or required is set. resolved caches required under the registry's policy date.
 	fixedPolicy *bcrv1.Policy
-	required    *policy.Requirements
-	resolved    atomic.Pointer[policy.Policy]
+	// bindTime is when the clock of fixedPolicy was current.
+	bindTime time.Time
+	required *policy.Requirements
+	resolved atomic.Pointer[policy.Policy]
 }
 
 // SelectRequiredChains returns the chains that required pins, in its order, or all of chains if it pins none. It fails if a
@@ -168,7 +170,7 @@ func (d *Deployment) BindRequirements(requirements []*bcrv1.ChainRequirement) (*
 	}
 	combined := &Combined{partTimeout: d.partTimeout}
 	for i, requirement := range requirements {
-		reader := &chainReader{name: requirement.GetChain(), fixedPolicy: requirement.GetPolicy()}
+		reader := &chainReader{name: requirement.GetChain(), fixedPolicy: requirement.GetPolicy(), bindTime: time.Now()}
 		var err error
 		reader.registryID, err = hexfield.ParseHash("registry_id", requirement.GetRegistryId())
 		if err = cmp.Or(genesis.CheckChainName(reader.name), err); err == nil && reader.fixedPolicy == nil {

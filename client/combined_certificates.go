@@ -27,7 +27,7 @@ func (c *Combined) CertifyVerdict(ctx context.Context, wallet string) (*bcrv1.Ge
 		if err != nil {
 			return partResponse{}, err
 		}
-		part := partResponse{response.GetCommitIndex(), []*bcrv1.Verdict{response.GetVerdict()}, response.GetCertificate()}
+		part := partResponse{commitIndex: response.GetCommitIndex(), verdicts: []*bcrv1.Verdict{response.GetVerdict()}, certificate: response.GetCertificate()}
 		signed, err := certificate.DateVerdicts(part.verdicts, part.certificate.GetVerdict().GetSweptTimestamp())
 		if err != nil {
 			return partResponse{}, err

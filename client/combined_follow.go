@@ -146,7 +146,9 @@ func (s chainStream) followUntilFailure(ctx context.Context) (err error) {
 	if s.request.Policy, err = s.reader.getPolicy(ctx); err != nil {
 		return err
 	}
+	policyTime := s.reader.bindTime
 	if required := s.reader.required; required != nil {
+		policyTime = time.Now()
 		if reference, isBuiltin := required.IsBuiltin(); isBuiltin { // The replicas then apply a policy upgrade to the running streams.
 			s.request.Policy.Builtin, s.request.Policy.Filter = reference, nil
 		}
@@ -161,7 +163,7 @@ func (s chainStream) followUntilFailure(ctx context.Context) (err error) {
 	}
 	// followShards advances the cursors of s.request, from which the next call resumes.
 	original := &bcrv1.StreamVerdictsRequest{Policy: s.request.GetPolicy()}
-	return registry.followShards(ctx, original, time.Now(), []*bcrv1.StreamVerdictsRequest{s.request}, func(*bcrv1.StreamVerdictsRequest) verdictHandler {
+	return registry.followShards(ctx, original, policyTime, []*bcrv1.StreamVerdictsRequest{s.request}, func(*bcrv1.StreamVerdictsRequest) verdictHandler {
 		return func(response *bcrv1.StreamVerdictsResponse) error {
 			return s.sendUpdate(ctx, streamUpdate{response: response, receivedTime: time.Now(), lifetime: lifetime})
 		}

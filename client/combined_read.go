@@ -23,7 +23,9 @@ const maxReadRounds = 3
 // partResponse is one chain's answer to one combined call.
 type partResponse struct {
 	commitIndex uint64
+	// Either verdicts or summaries is set.
 	verdicts    []*bcrv1.Verdict
+	summaries   []*bcrv1.Summary
 	certificate *bcrv1.Certificate
 }
 
@@ -93,7 +95,7 @@ func (c *Combined) GetOutlines(ctx context.Context, wallets []string) (outlines 
 func (c *Combined) readWallet(ctx context.Context, wallet string, read readPartFunc) (*bcrv1.CombinedVerdict, []partResult, error) {
 	results, err := c.readParts(ctx, []string{wallet}, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
 		response, err := read(ctx, chainIndex, lenderPolicy)
-		return response, cmp.Or(err, checkVerdictBatch([]string{wallet}, response.verdicts)) // The client does that only for a batch.
+		return response, cmp.Or(err, checkWalletBatch("verdicts", []string{wallet}, response.verdicts)) // The client does that only for a batch.
 	}, c.partTimeout)
 	if err != nil {
 		return nil, nil, err
@@ -149,7 +151,7 @@ func (c *Combined) readPart(ctx context.Context, chainIndex int, read readPartFu
 		response, err = read(readCtx, chainIndex, lenderPolicy)
 	}
 	if err == nil {
-		err = reader.checkChainID(response.verdicts)
+		err = cmp.Or(checkChainID(reader, response.verdicts), checkChainID(reader, response.summaries))
 	}
 	if result.failure = err; err == nil {
 		result.partResponse = response
@@ -162,10 +164,10 @@ func (c *Combined) readPart(ctx context.Context, chainIndex int, read readPartFu
 }
 
 // checkChainID does not rely on the header that names the registry, which a proxy can drop.
-func (r *chainReader) checkChainID(verdicts []*bcrv1.Verdict) error {
-	for _, verdict := range verdicts {
-		if verdict.GetChainId() != r.getChainID() {
-			return apierror.New(apierror.WrongRegistry, "its verdict is about chain %d, expected %d", verdict.GetChainId(), r.getChainID())
+func checkChainID[Answer interface{ GetChainId() uint64 }](reader *chainReader, answers []Answer) error {
+	for _, answer := range answers {
+		if answer.GetChainId() != reader.getChainID() {
+			return apierror.New(apierror.WrongRegistry, "its response is about chain %d, expected %d", answer.GetChainId(), reader.getChainID())
 		}
 	}
 	return nil
@@ -188,7 +190,7 @@ func listExpiredParts(results []partResult) (indexes []int) {
 	for index := range results {
 		result := &results[index]
 		if result.failure == nil && !result.expiryTime.IsZero() && now.After(result.expiryTime) &&
-			slices.ContainsFunc(result.verdicts, func(verdict *bcrv1.Verdict) bool { return !isEventFound(verdict) }) {
+			(result.summaries != nil || slices.ContainsFunc(result.verdicts, func(verdict *bcrv1.Verdict) bool { return !isEventFound(verdict) })) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -34,9 +34,13 @@ func checkResponse(request, response any) error {
 		if batch.GetOutline() {
 			return checkOutlines(len(batch.GetWallets()), message)
 		}
-		return checkVerdictBatch(batch.GetWallets(), message.GetVerdicts())
+		return checkWalletBatch("verdicts", batch.GetWallets(), message.GetVerdicts())
 	case *bcrv1.CertifyBookResponse:
-		return checkVerdictBatch(request.(*bcrv1.CertifyBookRequest).GetWallets(), message.GetVerdicts())
+		return checkWalletBatch("verdicts", request.(*bcrv1.CertifyBookRequest).GetWallets(), message.GetVerdicts())
+	case *bcrv1.GetSummariesResponse:
+		return checkWalletBatch("summaries", request.(*bcrv1.GetSummariesRequest).GetWallets(), message.GetSummaries())
+	case *bcrv1.CertifySummaryResponse:
+		return checkWalletBatch("summaries", []string{request.(*bcrv1.CertifySummaryRequest).GetWallet()}, []*bcrv1.Summary{message.GetSummary()})
 	case *bcrv1.GetBlockTimesResponse:
 		return checkBatchSize("timestamps", len(message.GetTimestamps()), len(request.(*bcrv1.GetBlockTimesRequest).GetHeights()))
 	case *bcrv1.GetVerdictResponse:
@@ -67,13 +71,13 @@ func checkResponse(request, response any) error {
 	return nil
 }
 
-func checkVerdictBatch(wallets []string, verdicts []*bcrv1.Verdict) error {
-	if err := checkBatchSize("verdicts", len(verdicts), len(wallets)); err != nil {
+func checkWalletBatch[Answer interface{ GetWallet() string }](field string, wallets []string, answers []Answer) error {
+	if err := checkBatchSize(field, len(answers), len(wallets)); err != nil {
 		return err
 	}
-	for index, verdict := range verdicts {
-		if !strings.EqualFold(verdict.GetWallet(), wallets[index]) {
-			return fmt.Errorf("verdicts[%d] of the response has the wallet %q, expected %s", index, verdict.GetWallet(), wallets[index])
+	for index, answer := range answers {
+		if !strings.EqualFold(answer.GetWallet(), wallets[index]) {
+			return fmt.Errorf("%s[%d] of the response has the wallet %q, expected %s", field, index, answer.GetWallet(), wallets[index])
 		}
 	}
 	return nil

@@ -10,17 +10,35 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
+var reportedKinds = map[EventKind]bcrv1.EventKind{
+	Liquidation: bcrv1.EventKind_EVENT_KIND_LIQUIDATION, BadDebt: bcrv1.EventKind_EVENT_KIND_BAD_DEBT,
+	Borrow: bcrv1.EventKind_EVENT_KIND_BORROW, Repay: bcrv1.EventKind_EVENT_KIND_REPAYMENT, BalanceChange: bcrv1.EventKind_EVENT_KIND_OTHER,
+}
+
+// IsCounted reports whether histories and summaries count an event with mark.
+func IsCounted(mark bcrv1.EventMark) bool {
+	return mark != bcrv1.EventMark_EVENT_MARK_THIRD_PARTY_PAYMENT
+}
+
 // MarkEvent returns the mark of an event on c that does not mean what its name suggests, and otherwise 0.
 func (c Chain) MarkEvent(event *ledger.Event) bcrv1.EventMark {
-	protocol := c.FindProtocol(event.Contract)
-	if protocol == nil || len(event.Topics) == 0 {
-		return 0
+	_, mark := c.ClassifyEvent(event)
+	return mark
+}
+
+// ClassifyEvent returns the kind of an event on c, and the result of MarkEvent.
+func (c Chain) ClassifyEvent(event *ledger.Event) (bcrv1.EventKind, bcrv1.EventMark) {
+	if protocol := c.FindProtocol(event.Contract); protocol != nil && len(event.Topics) > 0 {
+		for i := range protocol.Events {
+			if layout := &protocol.Events[i]; layout.Topic0 == event.Topics[0] {
+				return reportedKinds[layout.Kind], findMark(protocol, layout, event)
+			}
+		}
 	}
-	index := slices.IndexFunc(protocol.Events, func(layout EventLayout) bool { return layout.Topic0 == event.Topics[0] })
-	if index < 0 {
-		return 0
-	}
-	layout := protocol.Events[index]
+	return bcrv1.EventKind_EVENT_KIND_OTHER, 0
+}
+
+func findMark(protocol *Protocol, layout *EventLayout, event *ledger.Event) bcrv1.EventMark {
 	isBorrowerIn := func(slot claim.Slot) bool {
 		return slices.ContainsFunc(claim.AppendMatches(nil, event), func(match claim.Match) bool {
 			return match.Slots.Has(slot) && match.Slots.Has(layout.BorrowerSlot)

@@ -18,7 +18,7 @@ import (
 func init() { registerCommand(newCertificateCommand) }
 
 func newCertificateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "certificate", Short: "Check the signed verdicts of bcr verdict --certificate, offline"}
+	command := &cobra.Command{Use: "certificate", Short: "Check the signed answers of bcr verdict and bcr history, offline"}
 	bindJSONFlag(command)
 	command.AddCommand(newVerifyCertificateCommand(), newExtractCertificateCommand(), newCertificateRequirementsCommand())
 	return command
@@ -30,16 +30,19 @@ func newVerifyCertificateCommand() *cobra.Command {
 		Short: "Verify the certificate of a wallet or a book from the genesis file; exit 0 only for CLEAN",
 		Long: `Verify the certificate of a wallet or a book from the genesis file.
 
-Give the policy flags with which it was requested. The exit code is that of bcr verdict, and 1 for an invalid certificate.`,
+Give the policy flags with which it was requested. The exit code is that of bcr verdict, and 1 for an invalid certificate.
+A summary needs --at-least, --at-most or --summary, and has the exit code of bcr history.`,
 		Example: "  bcr certificate verify loan-17.json --genesis genesis.json --wallet 0x... --policy lender.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := bindTrustFlags(command)
 	wallet := command.Flags().String("wallet", "", "the `address` that the certificate must be about (default: every wallet in it)")
 	now := command.Flags().Time("at", time.Time{}, []string{time.RFC3339}, "check the date and age as of this RFC 3339 `time`, such as that of a past loan (default: now)")
+	var counts boundFlags
+	counts.bindBounds(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chains, err := flags.loadTrustedChains(command)
-		if err != nil {
+		if err = cmp.Or(err, counts.checkBounds()); err != nil {
 			return err
 		}
 		file, err := loadCertificate(command, arguments[0], *wallet)
@@ -52,6 +55,12 @@ Give the policy flags with which it was requested. The exit code is that of bcr 
 				return err
 			}
 			required[i].Now = *now
+		}
+		switch isSummary := file.Parts[0].IsSummary(); {
+		case isSummary != counts.isSummaryRequested(): // Exit code 0 of a summary must not pass for CLEAN.
+			return errors.New("a summary needs --at-least, --at-most or --summary, and a verdict takes none of them")
+		case isSummary:
+			return counts.printCertifiedSummary(command, file, required, chains, flags.nameOrPath)
 		}
 		if err := verifyCertificateFile(file, required, *now); err != nil {
 			return err
@@ -71,17 +80,22 @@ func verifyCertificateFile(file *certificatefile.File, required []certificate.Re
 	} else {
 		err = file.VerifyVerdicts(required, file.Verdicts)
 	}
-	if errors.Is(err, certificate.ErrPolicy) {
-		var stated []string
-		for _, part := range file.Parts {
-			stated = append(stated, fmt.Sprintf("%+v", part.Policy))
-		}
-		return fmt.Errorf("%w; --policy and its overrides must match what it states: %s", err, strings.Join(stated, ", "))
-	}
 	for _, verdicts := range file.Verdicts {
 		err = cmp.Or(err, checkEventsPrecede(checkTime, verdicts))
 	}
-	return err
+	return explainPolicyMismatch(file, err)
+}
+
+// explainPolicyMismatch returns err, with the policies that file states if those are its cause.
+func explainPolicyMismatch(file *certificatefile.File, err error) error {
+	if !errors.Is(err, certificate.ErrPolicy) {
+		return err
+	}
+	var stated []string
+	for _, part := range file.Parts {
+		stated = append(stated, fmt.Sprintf("%+v", part.Policy))
+	}
+	return fmt.Errorf("%w; --policy and its overrides must match what it states: %s", err, strings.Join(stated, ", "))
 }
 
 // checkEventsPrecede refuses an EVENTS_FOUND that is dated after a nonzero checkTime. Unlike Certificate.Verify it allows no

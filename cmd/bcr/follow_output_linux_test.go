@@ -59,7 +59,7 @@ func TestAlertIsReadableAfterATruncatedRow(t *testing.T) {
 		for _, lastText := range []string{"time,li", "Note", "Note\n", ",CLE", `,"`, `"a,`, `"a,"`, `"a,""`, "b\"\"\n", `c"`, "c\"\n"} {
 			directory := t.TempDir()
 			path := filepath.Join(directory, "changes.csv")
-			flags := verdictFlags{cursorPath: filepath.Join(directory, "cursor"), outputPath: path}
+			flags := verdictFlags{cursorPath: filepath.Join(directory, "cursor"), lenderFlags: lenderFlags{outputPath: path}}
 			stdout, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 			require.NoError(t, err)
 			if isRedirected {
@@ -89,8 +89,8 @@ func TestAlertIsReadableAfterATruncatedRow(t *testing.T) {
 func TestCursorDoesNotPassARowThatThePipeReaderLeftUnread(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	toFile := verdictFlags{cursorPath: filepath.Join(directory, "cursor"), outputPath: filepath.Join(directory, "changes.jsonl")}
-	toPipe := verdictFlags{cursorPath: toFile.cursorPath, outputPath: filepath.Join(directory, "pipe.jsonl")}
+	toFile := verdictFlags{cursorPath: filepath.Join(directory, "cursor"), lenderFlags: lenderFlags{outputPath: filepath.Join(directory, "changes.jsonl")}}
+	toPipe := verdictFlags{cursorPath: toFile.cursorPath, lenderFlags: lenderFlags{outputPath: filepath.Join(directory, "pipe.jsonl")}}
 	require.ErrorContains(t, followOneChange(t, toFile, nil, bcrv1.VerdictKind_VERDICT_KIND_CLEAN), endOfScript)
 
 	require.NoError(t, unix.Mkfifo(toPipe.outputPath, 0o600))
@@ -116,7 +116,7 @@ func TestFollowerRefusesACursorThatIsItsOutput(t *testing.T) {
 	path, link := filepath.Join(t.TempDir(), "changes.jsonl"), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(path, link))
 	for _, cursorPath := range []string{path, link} {
-		err := followOneChange(t, verdictFlags{cursorPath: cursorPath, outputPath: path}, nil, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
+		err := followOneChange(t, verdictFlags{cursorPath: cursorPath, lenderFlags: lenderFlags{outputPath: path}}, nil, bcrv1.VerdictKind_VERDICT_KIND_EVENTS_FOUND)
 		require.ErrorContains(t, err, "--cursor must name a file of its own")
 	}
 }

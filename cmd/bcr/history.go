@@ -1,55 +1,87 @@
 package main
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+	"github.com/wuyan-lending/bcr/summary"
 )
-
-// exitIncompleteHistory is also the exit code of an unknown verdict.
-const exitIncompleteHistory = int(bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN)
 
 func init() { registerCommand(newHistoryCommand) }
 
-func newHistoryCommand() *cobra.Command {
-	var (
-		flags  requirementFlags
-		wallet string
-	)
-	command := &cobra.Command{
-		Use:   "history --wallet ADDRESS",
-		Short: "List a wallet's proven events under a policy, and the heights over which final claims make the list complete",
-		Long: `List a wallet's proven events under a policy, and the heights over which final claims make the list complete.
+type historyFlags struct {
+	lenderFlags
+	boundFlags
+}
 
-The exit code is 0 if the list is complete through the policy's target, 4 if it is not, and 1 after an error.`,
+func newHistoryCommand() *cobra.Command {
+	var flags historyFlags
+	command := &cobra.Command{
+		Use:   "history (--wallet ADDRESS | --wallets FILE)",
+		Short: "List or count a wallet's proven events under a policy, and say where they are complete",
+		Long: `List or count a wallet's proven events under a policy, and say where they are complete.
+
+A list is complete if final claims reach the policy's target. A summary has the counts by kind, and is complete with the coverage
+of a CLEAN verdict. It replaces the list for a book, a bound, a certificate or several chains.
+
+The exit code is 0 if the answer is complete or meets the bounds, 2 if it violates one, 4 if that is unknown, and 1 after an error.`,
 		Example: `  bcr history --wallet 0x... --policy repayments --min-bond 1000
-  bcr history --wallet 0x... --policy borrows --json`,
+  bcr history --wallet 0x... --at-most 1 --lookback 731d --certificate liquidations.json
+  bcr history --wallets book.csv --policy repayments --at-least 5 --group-by Borrower`,
 		Args: cobra.NoArgs,
 	}
 	shared := bindClientFlags(command)
-	command.PreRunE = func(*cobra.Command, []string) error { return shared.requireNamedChain() }
-	command.RunE = shared.withClient(func(command *cobra.Command, registry *client.Client, _ []string) error {
-		lenderPolicy, err := flags.loadPolicy(command, registry)
+	flags.connection = &shared.connectionFlags
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if err = cmp.Or(flags.prepareFlags(command), flags.checkBounds()); err == nil && shared.genesisPath != "" {
+			shared.loadedChains, err = shared.loadChains() // BCR_CHAIN must not narrow the answer.
+		}
 		if err != nil {
 			return err
 		}
-		requirement, err := flags.buildRequirement(command, lenderPolicy)
+		if !flags.isSummaryRequested() && flags.certificatePath == "" && !command.Flags().Changed("wallets") && len(shared.loadedChains) < 2 {
+			return shared.withClient(flags.printEvents)(command, arguments)
+		}
+		chains, err := flags.loadCombinedChains(command, flags.connection)
 		if err != nil {
 			return err
 		}
-		history, err := registry.GetFullHistory(command.Context(), &bcrv1.GetHistoryRequest{Wallet: wallet, Policy: requirement})
-		if err != nil {
-			return err
+		if chains != nil {
+			return flags.printCombinedSummaries(command, chains)
 		}
-		if err := printResult(command, history, display.FormatHistory(history, wallet, lenderPolicy.Name+shared.formatChainSuffix())); err != nil || history.GetComplete() {
-			return err
-		}
-		return exitError{exitIncompleteHistory}
-	})
-	flags.bindClaimRequirement(command)
-	command.Flags().StringVar(&wallet, "wallet", "", "the wallet's `address`")
-	requireFlags(command, "wallet")
+		return shared.withClient(flags.printSummaries)(command, arguments)
+	}
+	flags.bindLenderFlags(command, "gives the sum of each one's distinct wallets")
+	flags.bindBounds(command)
+	command.MarkFlagsMutuallyExclusive("wallets", "certificate")
 	return command
+}
+
+func (f *historyFlags) printEvents(command *cobra.Command, registry *client.Client, _ []string) error {
+	requirement, policyName, err := f.loadRequirement(command, registry)
+	if err != nil {
+		return err
+	}
+	history, err := registry.GetFullHistory(command.Context(), &bcrv1.GetHistoryRequest{Wallet: f.wallet, Policy: requirement})
+	if err != nil {
+		return err
+	}
+	if err := printResult(command, history, display.FormatHistory(history, f.wallet, policyName)); err != nil || history.GetComplete() {
+		return err
+	}
+	return requireMet(summary.Unknown)
+}
+
+// loadRequirement returns the API form of the policy for registry, and its description.
+func (f *historyFlags) loadRequirement(command *cobra.Command, registry *client.Client) (_ *bcrv1.Policy, policyName string, _ error) {
+	lenderPolicy, err := f.loadPolicy(command, registry)
+	if err != nil {
+		return nil, "", err
+	}
+	requirement, err := f.buildRequirement(command, lenderPolicy)
+	return requirement, lenderPolicy.Name + f.connection.formatChainSuffix() + display.FormatLookbackSuffix(requirement.GetLookbackMs()), err
 }

@@ -21,17 +21,12 @@ type requirementFlags struct {
 	throughHeight uint64
 }
 
-// bindClaimRequirement binds the flags that do not concern the age of coverage.
-func (f *requirementFlags) bindClaimRequirement(command *cobra.Command) {
+func (f *requirementFlags) bindRequirement(command *cobra.Command) {
 	f.bindPolicy(command)
 	f.bindLookback(command)
 	command.Flags().Uint64Var(&f.minBond, "min-bond", 0, "ignore claims with a bond below this `amount` (default: the policy's)")
 	command.Flags().DurationVar(&f.minWindow, "min-window", 0, "ignore claims with a window below this `duration` (default: the policy's)")
 	command.Flags().Uint64Var(&f.throughHeight, "through-height", 0, "ask about the past: final claims must reach this `height`, and need go no further")
-}
-
-func (f *requirementFlags) bindRequirement(command *cobra.Command) {
-	f.bindClaimRequirement(command)
 	command.Flags().DurationVar(&f.maxAge, "max-age", 0, "final claims must reach a block at most this `duration` old (default: the policy's, or 24h)")
 	command.Flags().StringVar(&f.maxLag, "max-lag", "",
 		"swept claims must reach the head that was attested this `duration` ago; off ignores the latest blocks (default: the policy's, or 10s)")

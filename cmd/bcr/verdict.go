@@ -6,19 +6,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
-	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -26,14 +20,7 @@ import (
 func init() { registerCommand(newVerdictCommand) }
 
 type verdictFlags struct {
-	requirementFlags
-	connection         *connectionFlags
-	wallet             string
-	walletsPath        string
-	columns            book.Columns
-	groupColumn        string
-	outputPath         string
-	certificatePath    string
+	lenderFlags
 	shouldFollow       bool
 	listsOutageWallets bool
 	cursorPath         string
@@ -68,12 +55,8 @@ It exits 1 if no replica has answered for 15 s.`,
 		if flags.cursorPath != "" && !flags.shouldFollow {
 			return errors.New("--cursor requires --follow")
 		}
-		if flags.groupColumn != "" {
-			isGroup := func(name string) bool { return strings.EqualFold(name, flags.groupColumn) }
-			flags.columns.Kept = slices.Insert(slices.DeleteFunc(flags.columns.Kept, isGroup), 0, flags.groupColumn)
-		}
 		chains, err := flags.loadCombinedChains(command, flags.connection)
-		if err = cmp.Or(err, flags.checkCertificatePath(command)); err != nil {
+		if err = cmp.Or(err, flags.prepareFlags(command)); err != nil {
 			return err
 		}
 		if chains != nil {
@@ -81,14 +64,7 @@ It exits 1 if no replica has answered for 15 s.`,
 		}
 		return shared.withClient(flags.printVerdicts)(command, arguments)
 	}
-	flags.bindRequirement(command)
-	command.Flags().StringVar(&flags.wallet, "wallet", "", "the wallet's `address`")
-	command.Flags().StringVar(&flags.walletsPath, "wallets", "", "CSV `file` with a column of wallets, or - for standard input")
-	command.Flags().StringVar(&flags.columns.Wallet, "column", "", "`header` or number of the wallets' column, if several hold addresses")
-	command.Flags().StringSliceVar(&flags.columns.Kept, "keep-columns", nil, "`headers` or numbers of input columns to copy to the output, as text")
-	command.Flags().StringVar(&flags.groupColumn, "group-by", "", "`header` or number of the column that names the borrower; gives the row of each one's worst wallet")
-	command.Flags().StringVarP(&flags.outputPath, "output", "o", "", "`file` for a book's verdicts; JSON Lines if it ends in .jsonl (default: standard output)")
-	command.Flags().StringVar(&flags.certificatePath, "certificate", "", "`file` for the signed verdict or book; see bcr certificate")
+	flags.bindLenderFlags(command, "gives the row of each one's worst wallet")
 	command.Flags().BoolVar(&flags.shouldFollow, "follow", false, "report each change of the book's verdicts")
 	command.Flags().BoolVar(&flags.listsOutageWallets, "outage-per-wallet", false, "with --follow, report an outage in a row for each wallet, instead of in one row")
 	command.Flags().StringVar(&flags.cursorPath, "cursor", "", "`file` that lets --follow resume: it then reports only what changed, and appends to --output")
@@ -97,11 +73,7 @@ It exits 1 if no replica has answered for 15 s.`,
 	command.MarkFlagsMutuallyExclusive("covers", "through-height")
 	command.MarkFlagsMutuallyExclusive("follow", "certificate")
 	command.MarkFlagsMutuallyExclusive("follow", "group-by")
-	cliflag.BindForce(command)
-	command.MarkFlagsOneRequired("wallet", "wallets")
-	for _, name := range []string{"wallets", "column", "keep-columns", "group-by", "output", "follow"} {
-		command.MarkFlagsMutuallyExclusive("wallet", name)
-	}
+	command.MarkFlagsMutuallyExclusive("follow", "wallet")
 	return command
 }
 
@@ -161,12 +133,8 @@ func (f *verdictFlags) underwriteBook(command *cobra.Command, registry *client.C
 func (f *verdictFlags) writeBook(
 	command *cobra.Command, underwriter book.Underwriter, entries []book.Entry, certify func(book.Underwriter, io.Writer) (book.Summary, error),
 ) error {
-	progress := progressbar.DefaultSilent(int64(len(entries)))
-	if term.IsTerminal(int(os.Stderr.Fd())) && (f.outputPath != "" || !term.IsTerminal(int(os.Stdout.Fd()))) {
-		progress = progressbar.Default(int64(len(entries)), "wallets")
-	}
 	unclaimedCounts := map[string]int{}
-	underwriter.ReportProgress = func(rowCount int) { _ = progress.Add(rowCount) }
+	underwriter.ReportProgress = f.newProgressReporter(len(entries))
 	underwriter.ReportUnclaimed = func(chain string) { unclaimedCounts[chain]++ }
 	var summary book.Summary
 	err := writeOutput(command, f.outputPath, func(output io.Writer) (err error) {
@@ -181,20 +149,11 @@ func (f *verdictFlags) writeBook(
 		return err
 	}
 	fmt.Fprintln(command.ErrOrStderr(), summary)
-	for _, entry := range entries {
-		if entry.Err != nil {
-			fmt.Fprintf(command.ErrOrStderr(), "The first invalid row is on line %d: %v\n", entry.Line, entry.Err)
-			break
-		}
-	}
+	reportFirstInvalidRow(command, entries)
 	for _, chain := range slices.Sorted(maps.Keys(unclaimedCounts)) {
 		fmt.Fprintln(command.ErrOrStderr(), display.FormatUnclaimedAdvice(unclaimedCounts[chain], chain))
 	}
 	return requireClean(summary.GetWorstKind())
-}
-
-func (f *verdictFlags) getFormat(command *cobra.Command) book.Format {
-	return book.Format{KeptColumns: f.columns.Kept, IsGrouped: f.groupColumn != "", JSONLines: isJSONRequested(command) || filepath.Ext(f.outputPath) == ".jsonl"}
 }
 
 // requireClean makes the number of any other kind the exit code.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,28 +13,14 @@ import (
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/book"
 	"github.com/wuyan-lending/bcr/cmd/internal/certificatefile"
-	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// checkCertificatePath refuses an unusable --certificate before any verdict is requested.
-func (f *verdictFlags) checkCertificatePath(command *cobra.Command) error {
-	certificatePath, _ := filepath.Abs(f.certificatePath) // Without a working directory, writing the file fails too.
-	outputPath, _ := filepath.Abs(f.outputPath)
-	switch {
-	case !command.Flags().Changed("certificate"):
-		return nil
-	case f.certificatePath == "" || f.certificatePath == standardStreamPath || certificatePath == outputPath:
-		return errors.New("--certificate must name a file of its own")
-	}
-	return cliflag.CheckOutputPath(command, f.certificatePath)
-}
-
-// newCertificateCheck returns a function that fails unless its certificate signs exactly its verdicts, and bcr certificate verify
-// accepts it at some maximum age. Without a genesis file, it trusts the registry and signers that the certificate names.
-func (f *verdictFlags) newCertificateCheck(requested *bcrv1.Policy) (func(*bcrv1.Certificate, []certificate.Verdict) error, error) {
+// loadCertificateTrust returns a function that gives the requirements for a certificate of requested. Without a genesis file, they
+// trust the registry and signers that the certificate names.
+func (f *lenderFlags) loadCertificateTrust(requested *bcrv1.Policy) (func(*certificate.Certificate) certificate.Requirements, error) {
 	filter, err := claim.FilterFromProto(requested.GetFilter())
 	if err != nil {
 		return nil, err
@@ -53,25 +38,34 @@ func (f *verdictFlags) newCertificateCheck(requested *bcrv1.Policy) (func(*bcrv1
 			return nil, err
 		}
 	}
+	return func(signed *certificate.Certificate) certificate.Requirements {
+		if initial != nil {
+			return initial.BuildRequirements(certified)
+		}
+		return certificate.Requirements{RegistryID: signed.RegistryID, ChainID: signed.ChainID, SignerSet: signed.SignerSet, PolicyHash: certified.Hash()}
+	}, nil
+}
+
+// newCertificateCheck returns a function that fails unless its certificate signs exactly its verdicts, and bcr certificate verify
+// accepts it at some maximum age.
+func (f *verdictFlags) newCertificateCheck(requested *bcrv1.Policy) (func(*bcrv1.Certificate, []certificate.Verdict) error, error) {
+	getRequirements, err := f.loadCertificateTrust(requested)
 	return func(message *bcrv1.Certificate, verdicts []certificate.Verdict) error {
 		signed, err := certificate.FromProto(message)
 		if err != nil {
 			return err
 		}
-		required := certificate.Requirements{RegistryID: signed.RegistryID, ChainID: signed.ChainID, SignerSet: signed.SignerSet, PolicyHash: certified.Hash()}
-		if initial != nil {
-			required = initial.BuildRequirements(certified)
-		}
+		required := getRequirements(signed)
 		required.MaxAge = math.MaxInt64
 		switch err = signed.VerifyVerdicts(required, verdicts); {
-		case initial != nil && (errors.Is(err, certificate.ErrSignerSet) || errors.Is(err, certificate.ErrSignatures)):
+		case f.connection.genesisPath != "" && (errors.Is(err, certificate.ErrSignerSet) || errors.Is(err, certificate.ErrSignatures)):
 			return fmt.Errorf("the registry's certificate does not verify against %s; after a restore or a rotation of the signers, "+
 				"ask the operator for the current genesis file: %w", f.connection.genesisPath, err)
 		case err != nil:
 			return fmt.Errorf("the registry's certificate does not verify: %w", err)
 		}
 		return nil
-	}, nil
+	}, err
 }
 
 // checkCertifiedVerdict fails unless the certificate of response verifies, and signs the verdict beside it.

@@ -60,11 +60,7 @@ func (f *verdictFlags) printCombinedVerdicts(command *cobra.Command, chains []ge
 	if f.walletsPath == "" {
 		return f.printCombinedVerdict(command, combined)
 	}
-	format, chainIDs := f.getFormat(command), []uint64(nil)
-	for _, chain := range chains {
-		format.Chains, chainIDs = append(format.Chains, chain.Name), append(chainIDs, chain.Genesis.Source.ChainID)
-	}
-	entries, err := readTextInput(command, f.walletsPath, func(input io.Reader) ([]book.Entry, error) { return book.Read(input, f.columns, chainIDs...) })
+	entries, format, err := f.readCombinedBook(command, chains)
 	if err != nil {
 		return err
 	}
@@ -134,18 +130,6 @@ func (f *verdictFlags) certifyCombinedBook(command *cobra.Command, underwriter b
 		return nil, err
 	}
 	return summary, writeOutput(command, f.certificatePath, func(output io.Writer) error { return certificatefile.Write(output, merged, leaves...) })
-}
-
-// requireNamedChain fails if --genesis has several chains and --chain names none. With BCR_CHAIN, a forgotten variable would make a
-// lender's answer about one chain look like that of all.
-func (f *connectionFlags) requireNamedChain() (err error) {
-	if f.genesisPath == "" {
-		return nil
-	}
-	if f.loadedChains, err = f.loadChains(); len(f.loadedChains) > 1 {
-		return fmt.Errorf("this command answers for one chain: set --chain to one of: %s", genesis.JoinChainNames(f.loadedChains))
-	}
-	return err
 }
 
 // formatChainSuffix returns the text that follows a policy's name in an answer about the chain of --chain.

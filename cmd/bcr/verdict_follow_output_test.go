@@ -11,7 +11,7 @@ import (
 )
 
 func TestFollowerKeepsItsOutputWhileTheCursorCannotBeLookedUp(t *testing.T) {
-	flags := verdictFlags{cursorPath: filepath.Join(t.TempDir(), "cursor"), outputPath: filepath.Join(t.TempDir(), "changes.csv")}
+	flags := verdictFlags{cursorPath: filepath.Join(t.TempDir(), "cursor"), lenderFlags: lenderFlags{outputPath: filepath.Join(t.TempDir(), "changes.csv")}}
 	require.NoError(t, os.Symlink(flags.cursorPath, flags.cursorPath))
 	require.NoError(t, os.WriteFile(flags.outputPath, []byte("row\n"), 0o600))
 	command := new(cobra.Command)

@@ -24,10 +24,16 @@ func (r *reader) getMatchIndex() matchindex.Index {
 	return matchindex.Index{Tables: &r.tables, IsRevoked: r.settings.IsRevoked}
 }
 
+// MayHaveEvent reports false only if the wallet has no proven event that matches query. It reads no table.
+func (w *WalletReader) MayHaveEvent(query EventQuery) (bool, error) {
+	row, err := w.loadRow()
+	return err == nil && query.MayMatch(row.TopicFilter), err
+}
+
 // FindEvent returns the latest indexed event of the wallet that matches query at or after firstHeight, or nil. A seal indexes
 // only its last matches, so with hasRevokedMatch a later event may be among the other members. Package provenset finds those.
 func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
-	if row, err := w.loadRow(); err != nil || !query.MayMatch(row.TopicFilter) {
+	if mayMatch, err := w.MayHaveEvent(query); !mayMatch {
 		return nil, false, err
 	}
 	index := w.view.getMatchIndex()

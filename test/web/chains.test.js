@@ -4,13 +4,19 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createClient } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
 import {
   CombinedClient,
+  CombinedService,
+  checkBounds,
+  EventKind,
   formatCombinedCertificate,
   parseChains,
   parseRequirements,
   VerdictKind,
   verifyCombinedCertificate,
+  verifyCombinedSummary,
   waitUntilCovered,
 } from "@wuyan-lending/bcr";
 import { borrow, deployLoan, startEvm } from "bcr-contracts";
@@ -18,7 +24,7 @@ import { parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { installWallet, servePage, submitClaim } from "./borrower-page.js";
 import { phoneViewport, startBrowser } from "./browser.js";
-import { onceLiquidatedWallet, startCluster } from "./cluster.js";
+import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 import { makeWallet, waitForSection } from "./explorer-page.js";
 
 const cluster = await startCluster("--replicas=1", "--chain", "base", "--chain", "ethereum");
@@ -42,6 +48,49 @@ async function openWallet(context, wallet) {
   await page.goto(`${baseUrl}/#/wallet/${wallet}`);
   return page;
 }
+
+test("a summary of all chains verifies offline, and not with another count or as a verdict", async () => {
+  const wallet = twiceLiquidatedWallet;
+  const { summary, certificate } = await client.certifySummary(wallet);
+  const required = { chains, requirements, wallet };
+  const verified = await verifyCombinedSummary(certificate, required);
+  assert.deepEqual(verified.tallies, summary.tallies);
+  assert.deepEqual(verified.tallies, (await client.getSummaries([wallet]))[0].tallies);
+  assert.deepEqual([verified.tallies[0].kind, verified.tallies[0].count], [EventKind.LIQUIDATION, 2n]);
+  assert.deepEqual([checkBounds(verified, { atMost: 2n }), checkBounds(verified, { atMost: 1n })], ["MET", "NOT_MET"]);
+  assert.equal(checkBounds({ ...verified, complete: false }, { atMost: 2n }), "UNKNOWN");
+  const path = join(cluster.dataDirectory, "summary.json");
+  writeFileSync(path, formatCombinedCertificate(certificate));
+  assert.match(cluster.runTextCommand("certificate", "verify", path, "--at-most=2"), /^Result +MET/);
+
+  await assert.rejects(verifyCombinedCertificate(certificate, required), { code: "WrongWallet" });
+  await assert.rejects(verifyCombinedSummary({ parts: certificate.parts.slice(0, 1) }, required), { code: "WrongChains" });
+  certificate.parts[1].summary.tallies[0].count = 1n;
+  await assert.rejects(verifyCombinedSummary(certificate, required), { code: "InvalidSignatures" });
+  writeFileSync(path, formatCombinedCertificate(certificate));
+  assert.throws(() => cluster.runTextCommand("certificate", "verify", path, "--at-most=2"), /signatures are invalid/);
+});
+
+test("one HTTP stream follows all chains, and resumes from one cursor", async () => {
+  const service = createClient(CombinedService, createConnectTransport({ baseUrl }));
+  const wallets = [cleanWallet, onceLiquidatedWallet];
+  const readChanges = async (cursors) => {
+    const [changes, controller] = [new Map(), new AbortController()];
+    for await (const response of service.streamCombinedVerdicts(
+      { wallets, requirements, cursors },
+      { signal: controller.signal },
+    )) {
+      for (const change of response.changes) for (const wallet of change.wallets) changes.set(wallet, change);
+      if (response.cleanVerdictsCurrent && response.pendingCount === 0) break;
+    }
+    controller.abort();
+    return wallets.map((wallet) => changes.get(wallet));
+  };
+  const [clean, liquidated] = await readChanges([]);
+  assert.deepEqual([clean.kind, liquidated.kind, liquidated.chain], [VerdictKind.CLEAN, VerdictKind.EVENTS_FOUND, "ethereum"]);
+  const [unchanged, missed] = await readChanges([clean.cursor, clean.cursor]);
+  assert.deepEqual([unchanged, missed.cursor], [undefined, liquidated.cursor]);
+});
 
 test("verdicts and outlines of a book name the chain of an event", async () => {
   const wallets = [cleanWallet, onceLiquidatedWallet, makeWallet(2)];

@@ -1,5 +1,5 @@
 // Verifies certificates offline, with the checks of the Go package certificate in the same order.
-import { fromJsonString, toJsonString } from "@bufbuild/protobuf";
+import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import {
   encodeAbiParameters,
   encodePacked,
@@ -20,6 +20,7 @@ import {
   type Succession,
 } from "./generated/bcr/v1/certificate_pb.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
+import { type Summary, SummarySchema } from "./generated/bcr/v1/summary_pb.js";
 import { type Policy, VerdictKind } from "./generated/bcr/v1/verdict_pb.js";
 import { defaultMaxAgeMs, defaultMaxHeadAgeMs, defaultMaxLagMs, getUnixTime, hashFilter } from "./policy.js";
 
@@ -126,22 +127,47 @@ export async function verifyCertificate(certificate: Certificate, required: Requ
   if (isBook ? !isSameHex(computeBookRoot(verdict, proof as Hex[]), bookRoot) : proof.length > 0) {
     throw new CertificateError("InvalidProof", `the proof does not lead to book_root "${bookRoot}"`);
   }
-  const ageSeconds = (required.nowTimestamp || getUnixTime()) - verdict.sweptTimestamp;
-  if (-ageSeconds > maxClockSkewSeconds) {
-    throw new CertificateError("FromFuture", `the verdict is dated ${-ageSeconds} s after the clock`);
-  }
+  checkAge(verdict.sweptTimestamp, required, verdict.kind === VerdictKind.CLEAN);
   if (verdict.kind !== VerdictKind.CLEAN) {
     const date = verdict.sweptTimestamp ? `as of timestamp ${verdict.sweptTimestamp}` : "without a date";
     throw new CertificateError("NotClean", `the certified verdict is ${VerdictKind[verdict.kind]} ${date}, expected CLEAN`);
   }
-  const maxAgeSeconds = required.maxAgeSeconds || defaultMaxAgeSeconds;
-  if (ageSeconds > maxAgeSeconds) {
-    throw new CertificateError("Expired", `the swept block is ${ageSeconds} s old; maxAgeSeconds is ${maxAgeSeconds}`);
-  }
   return verdict;
 }
 
-/** Checks the fields that Verdict and Book share. Returns them, and the set that must have signed them. */
+/** Resolves to the summary that certificate proves about required.wallet, which need not be complete. Pass it to checkBounds. */
+export async function verifySummary(certificate: Certificate, required: Requirements): Promise<Summary> {
+  if (!certificate.summary || certificate.verdict || !isSameHex(certificate.summary.wallet, required.wallet)) {
+    throw new CertificateError("WrongWallet", `the certificate is not a summary of ${required.wallet}`);
+  }
+  const { wallet, complete, fromHeight, throughHeight, timestamp, tallies } = certificate.summary;
+  const signed = { wallet, complete, fromHeight, throughHeight, timestamp };
+  const words = tallies.flatMap((tally) => [
+    tally.kind,
+    tally.count,
+    tally.firstTimestamp,
+    tally.lastTimestamp,
+    tally.uncountedCount,
+  ]);
+  const statement = await verifyStatement(certificate, required);
+  const digest = computeDigest("Summary", { ...signed, ...statement.fields, tallies: words });
+  await verifySignatures(statement.signerSet, digest, certificate.signatures);
+  checkAge(timestamp, required, true);
+  return create(SummarySchema, { ...signed, tallies, chainId: certificate.chainId });
+}
+
+function checkAge(timestamp: bigint, required: Requirements, canExpire: boolean): void {
+  const ageSeconds = (required.nowTimestamp || getUnixTime()) - timestamp;
+  if (-ageSeconds > maxClockSkewSeconds) {
+    throw new CertificateError("FromFuture", `the certificate is dated ${-ageSeconds} s after the clock`);
+  }
+  const maxAgeSeconds = required.maxAgeSeconds || defaultMaxAgeSeconds;
+  if (canExpire && ageSeconds > maxAgeSeconds) {
+    throw new CertificateError("Expired", `the swept block is ${ageSeconds} s old; maxAgeSeconds is ${maxAgeSeconds}`);
+  }
+}
+
+/** Checks the fields that all signed types share. Returns them, and the set that must have signed them. */
 async function verifyStatement(certificate: Certificate, required: Requirements) {
   const { registryId, registryEpoch, attestorEpoch, chainId, policy } = certificate;
   const { minRegistryEpoch = 0n, minAttestorEpoch = 0n } = required;
@@ -180,7 +206,8 @@ function findKnownSet(certificate: Certificate, { signerSet, signerChanges = [] 
   const sequence = certificate.signerSet?.sequence ?? 0n;
   // The time of a verdict that is not CLEAN is from a replica's clock, which may be ahead.
   const skewSeconds = certificate.verdict?.kind === VerdictKind.CLEAN ? 0n : maxClockSkewSeconds;
-  const sweptTimestamp = (certificate.verdict?.sweptTimestamp ?? 0n) - skewSeconds;
+  const { verdict, summary } = certificate;
+  const sweptTimestamp = verdict ? verdict.sweptTimestamp - skewSeconds : (summary?.timestamp ?? 0n);
   let known = signerSet;
   for (const { nextSet, timestamp } of signerChanges) {
     if (nextSet.sequence > sequence && sweptTimestamp > timestamp) {

@@ -7,6 +7,7 @@ import { routeThroughGateways } from "./gateways.js";
 import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
 import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
+import type { Summary } from "./generated/bcr/v1/summary_pb.js";
 import type { Policy, Verdict } from "./generated/bcr/v1/verdict_pb.js";
 import { applyLocalClock, getBuiltinPolicy, getPolicyDate } from "./policy.js";
 
@@ -77,6 +78,26 @@ export class Client {
       verdicts.push(...(await this.registry.batchGetVerdicts(request, options)).verdicts);
     }
     return verdicts;
+  }
+
+  /** Returns the event counts of any number of wallets, in their order. Pass each to checkBounds. */
+  async getSummaries(wallets: readonly string[], policy: Policy, options?: CallOptions): Promise<Summary[]> {
+    const summaries: Summary[] = [];
+    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
+      const request = { wallets: wallets.slice(offset, offset + verdictBatchSize), policy: applyLocalClock(policy) };
+      summaries.push(...(await this.registry.getSummaries(request, options)).summaries);
+    }
+    return summaries;
+  }
+
+  /** Returns a summary that a majority of the replicas has signed. Pass the certificate to verifySummary. */
+  async certifySummary(
+    wallet: string,
+    policy: Policy,
+    options?: CallOptions,
+  ): Promise<{ summary: Summary; certificate: Certificate }> {
+    const { summary, certificate } = await this.certificates.certifySummary({ wallet, policy }, options);
+    return { summary: requireField(summary, "summary"), certificate: requireField(certificate, "certificate") };
   }
 
   /**

@@ -1,9 +1,11 @@
 // Verifies the certificate of several chains offline, as the Go type certificate.Combined does.
-import { fromJsonString, toJsonString } from "@bufbuild/protobuf";
-import { CertificateError, hashPolicy, type Requirements, verifyCertificate } from "./certificate.js";
+import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
+import { CertificateError, hashPolicy, type Requirements, verifyCertificate, verifySummary } from "./certificate.js";
 import type { RequiredChain } from "./combined-rule.js";
 import { type CertifiedVerdict, type CombinedCertificate, CombinedCertificateSchema } from "./generated/bcr/v1/certificate_pb.js";
+import { type CombinedSummary, SummaryPartSchema } from "./generated/bcr/v1/summary_pb.js";
 import { type Chain, findChain } from "./genesis.js";
+import { combineSummaryParts } from "./summary.js";
 
 /** What the consumer of a combined certificate trusts and accepts. Never take a value from the certificate itself. */
 export interface CombinedRequirements extends Pick<Requirements, "wallet" | "maxAgeSeconds" | "nowTimestamp"> {
@@ -28,8 +30,40 @@ export function formatCombinedCertificate(certificate: CombinedCertificate): str
  */
 export async function verifyCombinedCertificate(
   certificate: CombinedCertificate | undefined,
-  { chains, requirements, wallet, maxAgeSeconds, nowTimestamp }: CombinedRequirements,
+  combined: CombinedRequirements,
 ): Promise<CertifiedVerdict[]> {
+  const verdicts: CertifiedVerdict[] = [];
+  let notClean: CertificateError | undefined;
+  for (const { part, chain, required } of matchParts(certificate, combined)) {
+    try {
+      verdicts.push(await verifyCertificate(part, required));
+    } catch (error) {
+      if (!(error instanceof CertificateError)) throw error;
+      const named = new CertificateError(error.code, `chain ${chain}: ${error.message}`);
+      if (error.code !== "NotClean") throw named;
+      notClean ??= named;
+    }
+  }
+  if (notClean) throw notClean;
+  return verdicts;
+}
+
+/** verifySummary for exactly each requirement. The parts of the result are in that order. */
+export async function verifyCombinedSummary(
+  certificate: CombinedCertificate | undefined,
+  combined: CombinedRequirements,
+): Promise<CombinedSummary> {
+  const parts = matchParts(certificate, combined).map(async ({ part, chain, required }) =>
+    create(SummaryPartSchema, { chain, registryId: required.registryId, summary: await verifySummary(part, required) }),
+  );
+  return combineSummaryParts(await Promise.all(parts));
+}
+
+/** Returns the part of each requirement, with what it must meet. It verifies only that there are exactly those. */
+function matchParts(
+  certificate: CombinedCertificate | undefined,
+  { chains, requirements, wallet, maxAgeSeconds, nowTimestamp }: CombinedRequirements,
+) {
   const unmatchedParts = [...(certificate?.parts ?? [])];
   const matches = requirements.map((required) => {
     const trusted = findChain(chains, required);
@@ -43,18 +77,9 @@ export async function verifyCombinedCertificate(
   if (unmatchedParts.length > 0) {
     throw new CertificateError("WrongChains", `the part for chain ${unmatchedParts[0].chainId} is repeated or not required`);
   }
-  const verdicts: CertifiedVerdict[] = [];
-  let notClean: CertificateError | undefined;
-  for (const { part, trusted, policyHash } of matches) {
-    try {
-      verdicts.push(await verifyCertificate(part, { ...trusted, policyHash, wallet, maxAgeSeconds, nowTimestamp }));
-    } catch (error) {
-      if (!(error instanceof CertificateError)) throw error;
-      const named = new CertificateError(error.code, `chain ${trusted.name}: ${error.message}`);
-      if (error.code !== "NotClean") throw named;
-      notClean ??= named;
-    }
-  }
-  if (notClean) throw notClean;
-  return verdicts;
+  return matches.map(({ part, trusted, policyHash }) => ({
+    part,
+    chain: trusted.name,
+    required: { ...trusted, policyHash, wallet, maxAgeSeconds, nowTimestamp },
+  }));
 }

@@ -15,10 +15,12 @@ import {
 import { GetCombinedVerdictRequestSchema } from "./generated/bcr/v1/combined_pb.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
+import { type CombinedSummary, type Summary, SummaryPartSchema } from "./generated/bcr/v1/summary_pb.js";
 import { type CombinedVerdict, type Verdict, VerdictKind, type VerdictPart } from "./generated/bcr/v1/verdict_pb.js";
 import { type Chain, findChain } from "./genesis.js";
 import { applyLocalClock } from "./policy.js";
 import { checkVerdictBatch } from "./response-check.js";
+import { combineSummaryParts } from "./summary.js";
 
 /** Bounds the reads of a chain for one combined verdict. */
 const maxReadRounds = 3;
@@ -40,7 +42,9 @@ interface ChainReader extends RequiredChain {
 
 interface PartResponse {
   commitIndex: bigint;
+  /** Empty if there are summaries. */
   verdicts: Verdict[];
+  summaries?: Summary[];
   outlineIndexes?: number[];
   certificate?: Certificate;
 }
@@ -136,6 +140,50 @@ export class CombinedClient {
     return { verdict: this.#combineResults(results, wallet, 0), certificate };
   }
 
+  /** Returns the sum over all chains for any number of wallets. Unlike a verdict, it rejects if a chain gives no summary. */
+  async getSummaries(wallets: readonly string[], options?: CallOptions): Promise<CombinedSummary[]> {
+    const summaries: CombinedSummary[] = [];
+    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
+      const batch = wallets.slice(offset, offset + verdictBatchSize);
+      const results = await this.#readParts(batch, options, async ({ registry, policy }) => ({
+        ...(await registry.getSummaries({ wallets: batch, policy: applyLocalClock(policy) }, options)),
+        verdicts: [],
+      }));
+      summaries.push(...batch.map((_, walletIndex) => this.#combineSummaries(results, walletIndex)));
+    }
+    return summaries;
+  }
+
+  /** Has each chain sign its part of a summary. Pass the certificate to verifyCombinedSummary. */
+  async certifySummary(
+    wallet: string,
+    options?: CallOptions,
+  ): Promise<{ summary: CombinedSummary; certificate: CombinedCertificate }> {
+    const results = await this.#readParts([wallet], options, async ({ certificates, policy }) => {
+      const response = await certificates.certifySummary({ wallet, policy }, options);
+      return { ...response, verdicts: [], summaries: [requireField(response.summary, "summary")] };
+    });
+    const parts = results.flatMap(({ response }) => response?.certificate ?? []);
+    return { summary: this.#combineSummaries(results, 0), certificate: create(CombinedCertificateSchema, { parts }) };
+  }
+
+  #combineSummaries(results: PartResult[], walletIndex: number): CombinedSummary {
+    const parts = results.map(({ response, failure }, chainIndex) => {
+      const { chain, registryId } = this.#readers[chainIndex];
+      if (failure) {
+        const reason = failure instanceof RegistryError && !failure.retryable ? failure.reason : Reason.UNAVAILABLE;
+        throw new RegistryError(reason, `the registry of the chain ${chain} gave no summary: ${failure.message.slice(0, 400)}`);
+      }
+      return create(SummaryPartSchema, {
+        chain,
+        registryId,
+        commitIndex: response?.commitIndex,
+        summary: response?.summaries?.[walletIndex],
+      });
+    });
+    return combineSummaryParts(parts);
+  }
+
   /**
    * Client.followVerdicts for the combined verdicts, with one cursor for each wallet. Each change names its chain and has all parts.
    * A chain that confirms nothing for 5 s is CHAIN_UNAVAILABLE, and the others' events still arrive. It rejects once the streams of all
@@ -163,12 +211,13 @@ export class CombinedClient {
       const reader = this.#readers[chainIndex];
       try {
         const response = await read(reader, chainIndex);
-        if (!response.outlineIndexes) checkVerdictBatch(wallets, response.verdicts); // The transport has checked a batch.
-        const foreign = response.verdicts.find(({ chainId }) => chainId !== reader.chainId);
+        const answers: (Verdict | Summary)[] = response.summaries ?? response.verdicts;
+        if (!response.outlineIndexes) checkVerdictBatch(wallets, answers); // The transport has checked a batch.
+        const foreign = answers.find(({ chainId }) => chainId !== reader.chainId);
         if (foreign)
           throw new RegistryError(
             Reason.WRONG_REGISTRY,
-            `its verdict is about chain ${foreign.chainId}, expected ${reader.chainId}`,
+            `its response is about chain ${foreign.chainId}, expected ${reader.chainId}`,
           );
         results[chainIndex] = { response, expiryTime: performance.now() + getMaxLagMs(reader.policy) };
       } catch (error) {
@@ -209,5 +258,6 @@ function isRefused({ response, failure }: PartResult): boolean {
 
 /** A proven event does not expire. */
 function isExpired({ response, failure, expiryTime = Infinity }: PartResult): boolean {
-  return !failure && performance.now() > expiryTime && !!response?.verdicts.some(({ kind }) => kind !== VerdictKind.EVENTS_FOUND);
+  const canExpire = response?.summaries || response?.verdicts.some(({ kind }) => kind !== VerdictKind.EVENTS_FOUND);
+  return !failure && performance.now() > expiryTime && !!canExpire;
 }

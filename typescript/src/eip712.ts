@@ -17,6 +17,7 @@ const fieldsByType = {
   SignerSet: "uint64 sequence,address[] signers",
   Succession: "bytes32 registryId,bytes32 previousSet,bytes32 nextSet",
   Verdict: `${statement},address wallet,uint8 kind,uint64 finalHeight,uint64 sweptHeight,uint64 sweptTimestamp`,
+  Summary: `${statement},address wallet,bool complete,uint64 fromHeight,uint64 throughHeight,uint64 timestamp,uint64[] tallies`,
   Book: `${statement},bytes32 root`,
 };
 

@@ -17,6 +17,7 @@ export * from "./generated/bcr/v1/errors_pb.js";
 export * from "./generated/bcr/v1/registry_pb.js";
 export * from "./generated/bcr/v1/series_pb.js";
 export * from "./generated/bcr/v1/source_pb.js";
+export * from "./generated/bcr/v1/summary_pb.js";
 export * from "./generated/bcr/v1/types_pb.js";
 export * from "./generated/bcr/v1/verdict_pb.js";
 export * from "./genesis.js";
@@ -29,3 +30,4 @@ export {
   listBuiltinPolicies,
   parsePolicy,
 } from "./policy.js";
+export * from "./summary.js";

@@ -2,6 +2,7 @@
 import { isMessage } from "@bufbuild/protobuf";
 import {
   CertifyBookResponseSchema,
+  CertifySummaryResponseSchema,
   CertifyVerdictResponseSchema,
   MergeBooksResponseSchema,
 } from "./generated/bcr/v1/certificate_pb.js";
@@ -10,13 +11,13 @@ import {
   GetBlockTimesResponseSchema,
   GetClaimResponseSchema,
   GetHistoryResponseSchema,
+  GetSummariesResponseSchema,
   GetVerdictResponseSchema,
   ListMembersResponseSchema,
   ListRequiredMembersResponseSchema,
   ListVerdictClaimsResponseSchema,
   PlanClaimsResponseSchema,
 } from "./generated/bcr/v1/registry_pb.js";
-import type { Verdict } from "./generated/bcr/v1/verdict_pb.js";
 
 /** Throws if the message response is incomplete, or does not match the message request. */
 export function checkResponse(request: object, response: unknown): void {
@@ -29,8 +30,14 @@ export function checkResponse(request: object, response: unknown): void {
   } else if (isMessage(response, CertifyBookResponseSchema)) {
     checkVerdictBatch(wallets, response.verdicts);
     checkPresence("certificate", response.certificate);
-  } else if (isMessage(response, CertifyVerdictResponseSchema) || isMessage(response, MergeBooksResponseSchema)) {
+  } else if (
+    isMessage(response, CertifyVerdictResponseSchema) ||
+    isMessage(response, CertifySummaryResponseSchema) ||
+    isMessage(response, MergeBooksResponseSchema)
+  ) {
     checkPresence("certificate", response.certificate);
+  } else if (isMessage(response, GetSummariesResponseSchema)) {
+    checkVerdictBatch(wallets, response.summaries, "summaries");
   } else if (isMessage(response, GetBlockTimesResponseSchema)) {
     checkBatchSize("timestamps", response.timestamps.length, heights.length);
   } else if (isMessage(response, GetVerdictResponseSchema)) {
@@ -52,11 +59,11 @@ export function checkResponse(request: object, response: unknown): void {
   }
 }
 
-export function checkVerdictBatch(wallets: string[], verdicts: Verdict[]): void {
-  checkBatchSize("verdicts", verdicts.length, wallets.length);
-  for (const [index, { wallet }] of verdicts.entries()) {
+export function checkVerdictBatch(wallets: string[], answers: { wallet: string }[], field = "verdicts"): void {
+  checkBatchSize(field, answers.length, wallets.length);
+  for (const [index, { wallet }] of answers.entries()) {
     if (wallet.toLowerCase() !== wallets[index].toLowerCase()) {
-      throw new Error(`verdicts[${index}] of the response has the wallet "${wallet}", expected ${wallets[index]}`);
+      throw new Error(`${field}[${index}] of the response has the wallet "${wallet}", expected ${wallets[index]}`);
     }
   }
 }

@@ -94,9 +94,9 @@ func (f Format) encodeParts(parts []*bcrv1.VerdictPart) *encodedParts {
 	return encoded
 }
 
-func (f Format) listPartColumns() (names []string) {
+func (f Format) listPartColumns(header []string) (names []string) {
 	for _, chain := range f.Chains {
-		for _, name := range partHeader {
+		for _, name := range header {
 			names = append(names, chain+"_"+name)
 		}
 	}

@@ -20,8 +20,8 @@ func WriteDifferences(
 	writer := csv.NewWriter(output) // Its Error method reports a failed write.
 	_ = writer.Write([]string{"line", "wallet", "verdict", "next_verdict", "next_reason"})
 	for batch := range slices.Chunk(entries, batchSize) {
-		currentRows, currentErr := Underwriter{Registry: registry, Policy: current}.fetchResults(ctx, 0, batch)
-		nextRows, nextErr := Underwriter{Registry: registry, Policy: next}.fetchResults(ctx, 0, batch)
+		currentRows, currentErr := Underwriter{Registry: registry, Policy: current}.newBatchReader().fetchRows(ctx, 0, batch)
+		nextRows, nextErr := Underwriter{Registry: registry, Policy: next}.newBatchReader().fetchRows(ctx, 0, batch)
 		if err := cmp.Or(currentErr, nextErr); err != nil {
 			return rowCount, err
 		}

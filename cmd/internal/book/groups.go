@@ -23,26 +23,25 @@ type groupTable struct {
 	rows []result
 }
 
-// newGroupTable fails if an entry has no group. A spreadsheet saves a merged cell in its first row only, so the wallet of such an
-// entry could be missing from its borrower's verdict.
-func newGroupTable(entries []Entry, column string) (*groupTable, error) {
-	table, indexesByKey, folder := &groupTable{indexes: make([]int32, len(entries))}, map[string]int32{}, cases.Fold()
+// assignGroups returns the index of each entry's group, in the order of their first entries. It fails if an entry has none. A
+// spreadsheet saves a merged cell in its first row only, so the wallet of such an entry could be missing from its borrower's row.
+func assignGroups(entries []Entry, column string) (indexes []int32, groupCount int, _ error) {
+	indexes, indexesByKey, folder := make([]int32, len(entries)), map[string]int32{}, cases.Fold()
 	for i, entry := range entries {
 		// Two spellings of one name must not become two groups, of which one is CLEAN.
 		words := strings.FieldsFunc(row{cells: entry.KeptCells}.getCell(0), func(character rune) bool { return isPadding(character) || unicode.IsControl(character) })
 		key := folder.String(norm.NFKC.String(strings.Join(words, "")))
 		if key == "" {
-			return nil, fmt.Errorf("line %d has no value in the column %s of --group-by: fill in that cell, or delete the row", entry.Line, column)
+			return nil, 0, fmt.Errorf("line %d has no value in the column %s of --group-by: fill in that cell, or delete the row", entry.Line, column)
 		}
 		index, isKnown := indexesByKey[key]
 		if !isKnown {
 			index = int32(len(indexesByKey))
 			indexesByKey[key] = index
 		}
-		table.indexes[i] = index
+		indexes[i] = index
 	}
-	table.rows = make([]result, len(indexesByKey))
-	return table, nil
+	return indexes, len(indexesByKey), nil
 }
 
 // addResults takes the results of the next entries.

@@ -195,8 +195,7 @@ func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) erro
 }
 
 func (f Format) appendCells(record []string, row *result) []string {
-	// Where the semicolon is the list separator, a spreadsheet starts a new cell after one.
-	line, detail := strconv.Itoa(row.Line), strings.ReplaceAll(row.Detail, ";", `\x3b`)
+	line, detail := strconv.Itoa(row.Line), escapeSemicolons(row.Detail)
 	switch {
 	case f.isChangeLog:
 		record = append(record, row.Time, line, row.Wallet, row.Verdict, row.Reason, row.CommitIndex, detail)
@@ -228,7 +227,6 @@ func (f Format) appendCells(record []string, row *result) []string {
 	}
 }
 
-// buildCSVHeader prefixes the name of a kept column with "input_" if another column has that name.
 func (f Format) buildCSVHeader() []string {
 	header, trailing := slices.Clone(csvHeader), trailingHeader
 	switch {
@@ -237,11 +235,16 @@ func (f Format) buildCSVHeader() []string {
 	case f.isChangeLog:
 		header, trailing = slices.Clone(changeHeader), nil
 	case f.Chains != nil:
-		header, trailing = slices.Clone(combinedHeader), f.listPartColumns()
+		header, trailing = slices.Clone(combinedHeader), f.listPartColumns(partHeader)
 	}
 	if f.IsGrouped {
 		trailing = slices.Concat([]string{"wallet_count"}, trailing)
 	}
+	return f.insertKeptColumns(header, trailing)
+}
+
+// insertKeptColumns returns the whole header. It prefixes the name of a kept column with "input_" if another column has that name.
+func (f Format) insertKeptColumns(header, trailing []string) []string {
 	for _, name := range f.KeptColumns {
 		for slices.ContainsFunc(slices.Concat(header, trailing), func(existing string) bool { return strings.EqualFold(existing, name) }) {
 			name = "input_" + name
@@ -250,6 +253,9 @@ func (f Format) buildCSVHeader() []string {
 	}
 	return append(header, trailing...)
 }
+
+// escapeSemicolons keeps a spreadsheet whose list separator is the semicolon from starting a new cell in detail.
+func escapeSemicolons(detail string) string { return strings.ReplaceAll(detail, ";", `\x3b`) }
 
 // formulaPattern matches the start of a formula, at the start of a cell or after another list separator.
 var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+@-])`)

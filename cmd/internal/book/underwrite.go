@@ -2,39 +2,22 @@ package book
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
-	"github.com/wuyan-lending/bcr/internal/base/parallel"
-	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/encoding/verdictrank"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
-const (
-	batchSize          = 2000
-	maxBatchesInFlight = 16
-	// maxBatchDelay is how much longer than the fastest batch another may take without reducing the batches in flight. It is a quarter of
-	// the client's attempt timeout, since their number can double before a slow one ends.
-	maxBatchDelay = 750 * time.Millisecond
-
-	// Invalid is the kind of a row without a valid wallet.
-	Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
-)
+// Invalid is the kind of a row without a valid wallet.
+const Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
 
 var unclaimedReason = display.FormatVerdictReason(bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED)
 
@@ -86,7 +69,8 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 			return func() error { _, err := encoded.WriteTo(output); return err }, err
 		})
 	}
-	groups, err := newGroupTable(entries, u.KeptColumns[0])
+	indexes, groupCount, err := assignGroups(entries, u.KeptColumns[0])
+	groups := &groupTable{indexes: indexes, rows: make([]result, groupCount)}
 	if err == nil {
 		_, err = u.processBatches(ctx, entries, func(results []result, _ int) (func() error, error) {
 			return func() error { groups.addResults(results); return nil }, nil
@@ -98,47 +82,31 @@ func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output 
 	return groups.writeRows(output, u.Format)
 }
 
-// processBatches calls prepareBatch concurrently with the results of each batch, and the functions that it returns in order.
+// processBatches is batchReader.readBatches, and counts the results.
 func (u Underwriter) processBatches(ctx context.Context, entries []Entry, prepareBatch func([]result, int) (func() error, error)) (Summary, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxBatchesInFlight)
-	summary, window, timer := make(Summary), parallel.NewWindow(1, maxBatchesInFlight), batchTimer{startTimes: map[int]time.Time{}, minDuration: math.MaxInt64}
-	// A batch owns output and summary from when its predecessor is written until it is written itself.
-	lastWritten := make(chan struct{})
-	close(lastWritten)
-	for batchIndex, batch := range u.splitBatches(entries) {
-		previousWritten, written := lastWritten, make(chan struct{})
-		lastWritten = written
-		window.AcquireSlot(ctx) // fetchResults reports the end of ctx.
-		group.Go(func() error {
-			timer.startBatch(batchIndex)
-			results, err := u.fetchResults(ctx, batchIndex, batch)
-			if err != nil {
-				return err
-			}
-			window.ReleaseSlot(timer.finishBatch(batchIndex))
-			writeBatch, err := prepareBatch(results, batchIndex)
-			if err != nil {
-				return err
-			}
-			select {
-			case <-previousWritten:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if err := writeBatch(); err != nil {
-				return err
-			}
+	summary := make(Summary)
+	return summary, u.newBatchReader().readBatches(ctx, u.splitBatches(entries), func(results []result, batchIndex int) (func() error, error) {
+		writeBatch, err := prepareBatch(results, batchIndex)
+		return func() error {
 			for i := range results {
 				summary[results[i].kind]++
 				u.reportUnclaimed(&results[i])
 			}
 			u.ReportProgress(len(results))
-			close(written)
-			return nil
-		})
+			return writeBatch()
+		}, err
+	})
+}
+
+func (u Underwriter) newBatchReader() batchReader[result] {
+	return batchReader[result]{fetchWallets: u.fetchWalletResults, bindEntry: bindResult, hasFixedBatches: u.Certifier != nil || u.CombinedCertifier != nil}
+}
+
+func bindResult(row *result, entry *Entry) {
+	if entry.Err != nil {
+		*row = newInvalidResult(entry)
 	}
-	return summary, group.Wait()
+	row.Line, row.keptCells = entry.Line, entry.KeptCells
 }
 
 func (u Underwriter) reportUnclaimed(row *result) {
@@ -151,30 +119,6 @@ func (u Underwriter) reportUnclaimed(row *result) {
 	case row.Reason == unclaimedReason:
 		u.ReportUnclaimed("")
 	}
-}
-
-// batchTimer tells the delay that concurrent batches cause each other from the latency of one.
-type batchTimer struct {
-	mutex sync.Mutex
-	// startTimes has the batches in flight, by index.
-	startTimes  map[int]time.Time
-	minDuration time.Duration
-}
-
-func (t *batchTimer) startBatch(batchIndex int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.startTimes[batchIndex] = time.Now()
-}
-
-// finishBatch reports whether this batch or another in flight is delayed, since connections can share a link unequally.
-func (t *batchTimer) finishBatch(batchIndex int) (isDelayed bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.minDuration = min(t.minDuration, time.Since(t.startTimes[batchIndex]))
-	oldestTime := slices.MinFunc(slices.Collect(maps.Values(t.startTimes)), time.Time.Compare)
-	delete(t.startTimes, batchIndex)
-	return time.Since(oldestTime)-t.minDuration > maxBatchDelay
 }
 
 func (u Underwriter) splitBatches(entries []Entry) (batches [][]Entry) {
@@ -219,40 +163,4 @@ func (u Underwriter) fetchWalletResults(ctx context.Context, batchIndex int, wal
 		results[i] = newResult(response.GetCommitIndex(), verdict)
 	}
 	return results, err
-}
-
-func (u Underwriter) fetchResults(ctx context.Context, batchIndex int, entries []Entry) ([]result, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	wallets := make([]string, 0, len(entries))
-	for _, entry := range entries {
-		if entry.Err == nil {
-			wallets = append(wallets, hexfield.FormatAddress(entry.Wallet))
-		}
-	}
-	results, err := u.fetchWalletResults(ctx, batchIndex, wallets)
-	// Wallets with many claims can make the response too large.
-	if middle := len(entries) / 2; middle > 0 && u.Certifier == nil && u.CombinedCertifier == nil && apierror.ReasonOf(err) == apierror.LimitExceeded {
-		firstHalf, firstErr := u.fetchResults(ctx, batchIndex, entries[:middle])
-		secondHalf, secondErr := u.fetchResults(ctx, batchIndex, entries[middle:])
-		return append(firstHalf, secondHalf...), cmp.Or(firstErr, secondErr)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("get the verdicts from line %d: %w", entries[0].Line, err)
-	}
-	if len(results) != len(wallets) {
-		return nil, fmt.Errorf("the registry returned %d verdicts for %d wallets", len(results), len(wallets))
-	}
-	// From the end, each wallet's result moves to the index of its entry.
-	walletIndex, results := len(wallets), append(results, make([]result, len(entries)-len(wallets))...)
-	for i := len(entries) - 1; i >= 0; i-- {
-		if entries[i].Err != nil {
-			results[i] = newInvalidResult(&entries[i])
-		} else {
-			walletIndex--
-			results[i] = results[walletIndex].forEntry(&entries[i])
-		}
-	}
-	return results, nil
 }

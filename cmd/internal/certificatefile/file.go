@@ -39,7 +39,7 @@ type File struct {
 	// Combined has one part unless IsCombined is set.
 	certificate.Combined
 	IsCombined bool
-	// Verdicts has the signed verdicts of each part: the leaves of a whole book, or else one.
+	// Verdicts has the signed verdicts of each part: the leaves of a whole book, none for a summary, or else one.
 	Verdicts [][]certificate.Verdict
 }
 
@@ -77,7 +77,7 @@ func Read(input io.Reader) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	isBook := file.Parts[0].Verdict == nil
+	isBook, isSummary := isWholeBook(file.Parts[0]), file.Parts[0].IsSummary()
 	var leaves []certificate.Verdict
 	lines := bufio.NewScanner(io.MultiReader(decoder.Buffered(), input))
 	for lines.Scan() {
@@ -102,8 +102,10 @@ func Read(input io.Reader) (*File, error) {
 	walletCount := len(leaves) / len(file.Parts)
 	for i, part := range file.Parts {
 		switch {
-		case isBook != (part.Verdict == nil):
-			return nil, errors.New("the file mixes certificates of a wallet and of a whole book")
+		case isBook != isWholeBook(part) || isSummary != part.IsSummary():
+			return nil, errors.New("the file mixes certificates of a verdict, a summary or a whole book")
+		case isSummary:
+			file.Verdicts = append(file.Verdicts, nil)
 		case isBook:
 			file.Verdicts = append(file.Verdicts, leaves[i*walletCount:][:walletCount])
 		default:
@@ -112,6 +114,8 @@ func Read(input io.Reader) (*File, error) {
 	}
 	return file, nil
 }
+
+func isWholeBook(part *certificate.Certificate) bool { return part.Verdict == nil && part.IsBook() }
 
 // parseCertificate returns a File with at least one part, and without Verdicts.
 func parseCertificate(encoded []byte) (*File, error) {
@@ -132,6 +136,9 @@ func parseCertificate(encoded []byte) (*File, error) {
 
 // ExtractWallet returns the file of wallet alone. It verifies no signature.
 func (f *File) ExtractWallet(wallet common.Address) (*File, error) {
+	if first := f.Parts[0]; first.IsSummary() && first.Summary.Wallet == wallet {
+		return f, nil
+	}
 	combined, err := f.Combined.ExtractWallet(f.Verdicts, wallet)
 	if err != nil {
 		return nil, err

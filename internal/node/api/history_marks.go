@@ -10,7 +10,7 @@ import (
 func appendHistoryEvent(response *bcrv1.GetHistoryResponse, chainID uint64, event *ledger.Event, timestamp uint64) {
 	mark := policy.Chain(chainID).MarkEvent(event)
 	response.Events = append(response.Events, &bcrv1.HistoryEvent{Event: event.ToProto(), Timestamp: timestamp, Mark: mark})
-	if mark == bcrv1.EventMark_EVENT_MARK_THIRD_PARTY_PAYMENT {
+	if !policy.IsCounted(mark) {
 		response.UncountedEventCount++
 		return
 	}

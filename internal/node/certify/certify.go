@@ -34,6 +34,7 @@ const (
 const (
 	verdictMethod    = bcrv1connect.CertificateServiceCertifyVerdictProcedure
 	bookMethod       = bcrv1connect.CertificateServiceCertifyBookProcedure
+	summaryMethod    = bcrv1connect.CertificateServiceCertifySummaryProcedure
 	mergeMethod      = bcrv1connect.CertificateServiceMergeBooksProcedure
 	successionMethod = "certify.SignSuccession"
 	addressMethod    = "certify.GetSignerAddress"
@@ -45,6 +46,8 @@ type Replica interface {
 	ReadState(ctx context.Context, read func(*registry.View) error) error
 	// ReadVerdicts is ReadState, and then returns the verdicts on wallets in that state.
 	ReadVerdicts(ctx context.Context, policy *verdict.Policy, wallets []common.Address, read func(*registry.View) error) ([]*bcrv1.Verdict, error)
+	// ReadSummary is ReadVerdicts for the summary of one wallet.
+	ReadSummary(ctx context.Context, policy *verdict.Policy, wallet common.Address, read func(*registry.View) error) (*bcrv1.Summary, error)
 	CommitCommand(ctx context.Context, command []byte) error
 	ListVoters() []uint64
 	// CancelOnRefusal returns a copy of ctx that ends once the replica refuses requests, as when it is cut off.
@@ -74,6 +77,7 @@ func New(config Config) *Certifier {
 	c := &Certifier{config: config, genesisSet: config.Genesis.Signers.BuildSet(0).Hash()}
 	handleProposals(c, verdictMethod, c.checkVerdicts)
 	handleProposals(c, bookMethod, c.checkVerdicts)
+	handleProposals(c, summaryMethod, c.checkSummary)
 	handleProposals(c, mergeMethod, c.checkMerge)
 	handleProposals(c, successionMethod, c.checkSuccession)
 	config.Transport.HandleCall(addressMethod, func(context.Context, uint64, []byte) ([]byte, error) { return c.getAddress() })

@@ -12,6 +12,7 @@ import (
 	"github.com/wuyan-lending/bcr/certificate"
 	"github.com/wuyan-lending/bcr/internal/node/certify/certifypb"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/verdict"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
@@ -87,7 +88,20 @@ func (c *Certifier) readVerdicts(ctx context.Context, message *bcrv1.Policy, wal
 	if len(wallets) == 0 {
 		return nil, nil, apierror.New(apierror.InvalidArgument, "wallets must not be empty")
 	}
-	if err := admission.ReserveMemory(ctx, len(wallets)*bytesPerWallet+2*proto.Size(message)); err != nil {
+	if err := admission.ReserveMemory(ctx, len(wallets)*bytesPerWallet); err != nil {
+		return nil, nil, err
+	}
+	current, required, err := c.beginStatement(ctx, message)
+	if err != nil {
+		return nil, nil, err
+	}
+	verdicts, err := c.config.Replica.ReadVerdicts(ctx, required, wallets, func(view *registry.View) error { return c.loadStatement(view, current) })
+	return current, verdicts, err
+}
+
+// beginStatement returns a statement with only the policy of message, and that policy for an evaluation.
+func (c *Certifier) beginStatement(ctx context.Context, message *bcrv1.Policy) (*statement, *verdict.Policy, error) {
+	if err := admission.ReserveMemory(ctx, 2*proto.Size(message)); err != nil {
 		return nil, nil, err
 	}
 	required, err := c.config.ParsePolicy(ctx, message)
@@ -96,11 +110,8 @@ func (c *Certifier) readVerdicts(ctx context.Context, message *bcrv1.Policy, wal
 	}
 	required.OmitFullGapTerms = true
 	current := new(statement)
-	if current.Policy, err = policy.ResolveCertified(message, required.Filter); err != nil {
-		return nil, nil, err
-	}
-	verdicts, err := c.config.Replica.ReadVerdicts(ctx, required, wallets, func(view *registry.View) error { return c.loadStatement(view, current) })
-	return current, verdicts, err
+	current.Policy, err = policy.ResolveCertified(message, required.Filter)
+	return current, required, err
 }
 
 // setVerdicts completes s and returns its digest.

@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 
+	"connectrpc.com/connect"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/genesis"
@@ -18,7 +20,9 @@ import (
 )
 
 const (
-	maxBatchWallets = 2000
+	maxBatchWallets, maxStreamWallets = 2000, 10_000
+	// bytesPerStreamPart is that of a followed wallet on one chain.
+	bytesPerStreamPart = 128
 	// bytesPerPart is the memory that is reserved for a typical decoded verdict.
 	bytesPerPart = 1 << 10
 )
@@ -27,6 +31,8 @@ const (
 type Service struct {
 	// chainsPath is empty for a deployment of one chain.
 	chainsPath string
+	// draining is closed when the replica shuts down.
+	draining <-chan struct{}
 
 	mutex sync.Mutex
 	// loaded is nil until the first request.
@@ -43,8 +49,11 @@ type chainsFile struct {
 	failure error
 }
 
-// New returns the service of the chains.json at chainsPath, which it reads again whenever the file has changed.
-func New(chainsPath string) *Service { return &Service{chainsPath: chainsPath} }
+// New returns the service of the chains.json at chainsPath, which it reads again whenever the file has changed. Its streams end
+// once draining is closed.
+func New(chainsPath string, draining <-chan struct{}) *Service {
+	return &Service{chainsPath: chainsPath, draining: draining}
+}
 
 // Register adds the routes to mux.
 func (s *Service) Register(mux *http.ServeMux) {
@@ -132,6 +141,25 @@ func (s *Service) bindRequirements(requirements []*bcrv1.ChainRequirement) (*cli
 	return file.deployment.BindRequirements(requirements)
 }
 
+// bookRequest is a request about several wallets.
+type bookRequest interface {
+	GetWallets() []string
+	GetRequirements() []*bcrv1.ChainRequirement
+}
+
+// bindBook is bindRequirements, and reserves partBytes for each wallet on each chain.
+func (s *Service) bindBook(ctx context.Context, request bookRequest, maxWalletCount, partBytes int) (*client.Combined, error) {
+	walletCount := len(request.GetWallets())
+	if walletCount > maxWalletCount {
+		return nil, apierror.New(apierror.LimitExceeded, "%d wallets exceed the limit of %d a request", walletCount, maxWalletCount)
+	}
+	chains, err := s.bindRequirements(request.GetRequirements())
+	if err != nil {
+		return nil, err
+	}
+	return chains, admission.ReserveMemory(ctx, walletCount*len(request.GetRequirements())*partBytes)
+}
+
 // GetCombinedVerdict implements CombinedService.
 func (s *Service) GetCombinedVerdict(ctx context.Context, request *bcrv1.GetCombinedVerdictRequest) (*bcrv1.GetCombinedVerdictResponse, error) {
 	chains, err := s.bindRequirements(request.GetRequirements())
@@ -147,14 +175,7 @@ func (s *Service) GetCombinedVerdict(ctx context.Context, request *bcrv1.GetComb
 
 // BatchGetCombinedVerdicts implements CombinedService.
 func (s *Service) BatchGetCombinedVerdicts(ctx context.Context, request *bcrv1.BatchGetCombinedVerdictsRequest) (*bcrv1.BatchGetCombinedVerdictsResponse, error) {
-	walletCount := len(request.GetWallets())
-	if walletCount > maxBatchWallets {
-		return nil, apierror.New(apierror.LimitExceeded, "%d wallets exceed the limit of %d a request", walletCount, maxBatchWallets)
-	}
-	chains, err := s.bindRequirements(request.GetRequirements())
-	if err == nil {
-		err = admission.ReserveMemory(ctx, walletCount*len(request.GetRequirements())*bytesPerPart)
-	}
+	chains, err := s.bindBook(ctx, request, maxBatchWallets, bytesPerPart)
 	if err != nil {
 		return nil, err
 	}
@@ -164,4 +185,40 @@ func (s *Service) BatchGetCombinedVerdicts(ctx context.Context, request *bcrv1.B
 	}
 	verdicts, err := chains.GetVerdicts(ctx, request.GetWallets())
 	return &bcrv1.BatchGetCombinedVerdictsResponse{Verdicts: verdicts}, err
+}
+
+// GetCombinedSummaries implements CombinedService.
+func (s *Service) GetCombinedSummaries(ctx context.Context, request *bcrv1.GetCombinedSummariesRequest) (*bcrv1.GetCombinedSummariesResponse, error) {
+	chains, err := s.bindBook(ctx, request, maxBatchWallets, bytesPerPart)
+	switch {
+	case err != nil:
+		return nil, err
+	case !request.GetCertify():
+		summaries, err := chains.GetSummaries(ctx, request.GetWallets())
+		return &bcrv1.GetCombinedSummariesResponse{Summaries: summaries}, err
+	case len(request.GetWallets()) != 1:
+		return nil, apierror.New(apierror.InvalidArgument, "certify needs exactly one wallet, but there are %d", len(request.GetWallets()))
+	}
+	summary, signed, err := chains.CertifySummary(ctx, request.GetWallets()[0])
+	return &bcrv1.GetCombinedSummariesResponse{Summaries: []*bcrv1.CombinedSummary{summary}, Certificate: signed}, err
+}
+
+// StreamCombinedVerdicts implements CombinedService.
+func (s *Service) StreamCombinedVerdicts(
+	ctx context.Context, request *bcrv1.StreamCombinedVerdictsRequest, output *connect.ServerStream[bcrv1.StreamCombinedVerdictsResponse],
+) error {
+	chains, err := s.bindBook(ctx, request, maxStreamWallets, bytesPerStreamPart)
+	if err != nil {
+		return err
+	}
+	return chains.FollowVerdicts(ctx, request.GetWallets(), request.GetCursors(), func(response *bcrv1.StreamVerdictsResponse) error {
+		select {
+		case <-s.draining:
+			return apierror.New(apierror.Unavailable, "the replica is shutting down")
+		default:
+		}
+		return output.Send(&bcrv1.StreamCombinedVerdictsResponse{
+			Changes: response.GetChanges(), PendingCount: response.GetPendingCount(), CleanVerdictsCurrent: response.GetCleanVerdictsCurrent(),
+		})
+	})
 }

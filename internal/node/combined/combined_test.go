@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,13 @@ type cleanRegistry struct {
 
 func (r cleanRegistry) GetVerdict(_ context.Context, request *bcrv1.GetVerdictRequest) (*bcrv1.GetVerdictResponse, error) {
 	return &bcrv1.GetVerdictResponse{Verdict: &bcrv1.Verdict{Wallet: request.GetWallet(), Kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN, ChainId: r.chainID}}, nil
+}
+
+func (r cleanRegistry) StreamVerdicts(ctx context.Context, request *bcrv1.StreamVerdictsRequest, output *connect.ServerStream[bcrv1.StreamVerdictsResponse]) error {
+	change := &bcrv1.VerdictChange{Wallets: request.GetWallets(), Cursor: 1, Kind: bcrv1.VerdictKind_VERDICT_KIND_CLEAN}
+	err := output.Send(&bcrv1.StreamVerdictsResponse{Changes: []*bcrv1.VerdictChange{change}, CleanVerdictsCurrent: true})
+	<-ctx.Done()
+	return err
 }
 
 // startChains returns the chains ethereum and base, and a request that requires both.
@@ -60,7 +68,7 @@ func writeChains(t *testing.T, path string, chains []genesis.Chain) {
 func TestChainCountsOnceTheFileHasIt(t *testing.T) {
 	chains, request := startChains(t)
 	path := filepath.Join(t.TempDir(), "chains.json")
-	service := combined.New(path)
+	service := combined.New(path, nil)
 	defer service.Close()
 	_, err := service.GetCombinedVerdict(t.Context(), request)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
@@ -84,7 +92,7 @@ func TestInvalidRequirementsAreRefused(t *testing.T) {
 	chains, valid := startChains(t)
 	path := filepath.Join(t.TempDir(), "chains.json")
 	writeChains(t, path, chains)
-	service, first := combined.New(path), valid.GetRequirements()[0]
+	service, first := combined.New(path, nil), valid.GetRequirements()[0]
 	defer service.Close()
 	for name, requirements := range map[string][]*bcrv1.ChainRequirement{
 		"none":           nil,
@@ -103,9 +111,35 @@ func TestOnlyAValidChainsFileIsServed(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("another file"), 0o600))
 	for chainsPath, expectedStatus := range map[string]int{"": http.StatusNotFound, path: http.StatusServiceUnavailable} {
 		mux, response := http.NewServeMux(), httptest.NewRecorder()
-		combined.New(chainsPath).Register(mux)
+		combined.New(chainsPath, nil).Register(mux)
 		mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/chains.json", nil))
 		require.Equal(t, expectedStatus, response.Code)
 		require.NotContains(t, response.Body.String(), "another file")
 	}
+}
+
+func TestCombinedStreamEndsWhenTheReplicaShutsDown(t *testing.T) {
+	chains, request := startChains(t)
+	path, mux, draining := filepath.Join(t.TempDir(), "chains.json"), http.NewServeMux(), make(chan struct{})
+	writeChains(t, path, chains)
+	service := combined.New(path, draining)
+	defer service.Close()
+	service.Register(mux)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	stream, err := bcrv1connect.NewCombinedServiceClient(server.Client(), server.URL).StreamCombinedVerdicts(t.Context(),
+		&bcrv1.StreamCombinedVerdictsRequest{Wallets: []string{request.GetWallet()}, Requirements: request.GetRequirements()})
+	require.NoError(t, err)
+	defer stream.Close()
+	for stream.Receive() && len(stream.Msg().GetChanges()) == 0 {
+		require.False(t, stream.Msg().GetCleanVerdictsCurrent())
+	}
+	require.NoError(t, stream.Err())
+	require.Equal(t, bcrv1.VerdictKind_VERDICT_KIND_CLEAN, stream.Msg().GetChanges()[0].GetKind())
+	require.Len(t, stream.Msg().GetChanges()[0].GetParts(), 2)
+	close(draining)
+	for stream.Receive() {
+		require.Empty(t, stream.Msg().GetChanges())
+	}
+	require.ErrorContains(t, stream.Err(), "shutting down")
 }

@@ -49,6 +49,16 @@ func (e *evaluation) searchLayers() (frontiers frontierSet, err error) {
 	return frontiers, err
 }
 
+// searchCountedLayers is searchLayers without the open claims that become final too late. claimed selects the remaining ones.
+func (e *evaluation) searchCountedLayers() (frontiers frontierSet, claimed selection, err error) {
+	claimed = e.policy.getSelection(claimedLayer)
+	if frontiers, err = e.searchLayers(); err == nil && e.dependsOnDeadlines(&frontiers) {
+		claimed.deadlines, err = e.checkDeadlines(&frontiers)
+		frontiers[claimedLayer] = claimed.deadlines.end
+	}
+	return frontiers, claimed, err
+}
+
 // decideOutcome returns the outcome for a wallet without a proven event. It is the only encoding of P6: single verdicts,
 // streams and certificates all call it.
 func (e *evaluation) decideOutcome(frontiers *frontierSet) outcome {

@@ -77,10 +77,7 @@ func (e *Evaluator) ReadHistory(
 		start.Position = ledger.Position{Height: page.FirstHeight}
 	}
 	start.PrecedesSource = start.PrecedesSource || run.start.precedesSource
-	endHeight := uint64(ledger.MaxHeight + 1)
-	if required.TargetTimestamp == 0 {
-		endHeight = required.TargetHeight + 1
-	}
+	endHeight := run.getEndHeight()
 	remaining := claim.Range{From: start.getBound(), End: claim.Bound{Height: endHeight}}
 	if page.Events, err = e.proven.ListEvents(view, e.newProvenQuery(ctx, wallet, required.Filter, pageSize+1, remaining)); err != nil {
 		return page, err

@@ -183,8 +183,7 @@ func (m *model) sealClaim(t *rapid.T, statement *claim.Claim) {
 	}
 }
 
-func (m *model) proveOmission(t *rapid.T) {
-	var omissions []modelProof
+func (m *model) listOmissions() (omissions []modelProof) {
 	for _, seal := range m.seals {
 		for _, event := range m.events {
 			if seal.Claim.CheckOmission(seal.Members.Positions, &event) == nil && event.Height <= m.validHeights[seal.ID] {
@@ -192,10 +191,19 @@ func (m *model) proveOmission(t *rapid.T) {
 			}
 		}
 	}
+	return omissions
+}
+
+func (m *model) proveOmission(t *rapid.T) {
+	omissions := m.listOmissions()
 	if len(omissions) == 0 {
 		t.Skip("every claim is complete")
 	}
-	omission, submit := rapid.SampledFrom(omissions).Draw(t, "omission"), m.SubmitEvidence
+	m.submitOmission(t, rapid.SampledFrom(omissions).Draw(t, "omission"))
+}
+
+func (m *model) submitOmission(t *rapid.T, omission modelProof) {
+	submit := m.SubmitEvidence
 	if m.GetClaim(omission.seal.ID).GetSettlement() == nil {
 		submit = m.Refute
 	}

@@ -133,16 +133,9 @@ func (e *evaluation) describeWallet(ctx context.Context, wallet common.Address, 
 // evaluateClaims sets the heights of verdict, and its coverage or gaps, from the loaded spans of a wallet without a proven event.
 // A claim that holds a match has recorded it as such an event, so every claim is free of matches.
 func (e *evaluation) evaluateClaims(verdict *bcrv1.Verdict) (outcome, error) {
-	frontiers, err := e.searchLayers()
+	frontiers, claimed, err := e.searchCountedLayers()
 	if err != nil {
 		return outcome{}, err
-	}
-	claimed := e.policy.getSelection(claimedLayer)
-	if e.dependsOnDeadlines(&frontiers) {
-		if claimed.deadlines, err = e.checkDeadlines(&frontiers); err != nil {
-			return outcome{}, err
-		}
-		frontiers[claimedLayer] = claimed.deadlines.end
 	}
 	decided, swept, history := e.decideOutcome(&frontiers), frontiers[sweptLayer], &e.layerSearches[finalLayer]
 	head := e.applyHeadAge(swept, frontiers[tailLayer])

@@ -124,6 +124,7 @@ var table = []*limits{claims, {
 	name: "bulk_reads", capacityBytes: 256 * mib, overheadBytes: 2 * mib, maxRequestBytes: MaxMessageBytes, hasLargeResponses: true, queuesDownloads: true,
 	workers: bulkReadWorkers, procedures: []string{
 		api.RegistryServiceListVerdictClaimsProcedure, api.RegistryServiceGetHistoryProcedure,
+		api.RegistryServiceGetSummariesProcedure, api.CertificateServiceCertifySummaryProcedure,
 		api.RegistryServiceListClaimsProcedure, api.RegistryServiceListMembersProcedure, api.RegistryServiceStreamMembersProcedure,
 		api.RegistryServiceGetBodyProcedure,
 		api.RegistryServiceGetAbsenceProofProcedure, api.RegistryServiceBatchGetVerdictsProcedure,
@@ -132,7 +133,10 @@ var table = []*limits{claims, {
 }, {
 	// A combined call waits for reads of this replica too, so it must not share their class.
 	name: "combined_reads", capacityBytes: 256 * mib, overheadBytes: 64 * kib, maxRequestBytes: MaxMessageBytes, workers: readWorkers, hasLargeResponses: true,
-	procedures: []string{api.CombinedServiceGetCombinedVerdictProcedure, api.CombinedServiceBatchGetCombinedVerdictsProcedure},
+	procedures: []string{api.CombinedServiceGetCombinedVerdictProcedure, api.CombinedServiceBatchGetCombinedVerdictsProcedure, api.CombinedServiceGetCombinedSummariesProcedure},
+}, {
+	name: "combined_monitors", capacityBytes: 768 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes,
+	procedures: []string{api.CombinedServiceStreamCombinedVerdictsProcedure},
 }, {
 	// One host can follow 2M wallets on one replica.
 	name: "monitors", capacityBytes: 768 * mib, overheadBytes: 128 * kib, maxRequestBytes: MaxMessageBytes,

@@ -331,10 +331,13 @@ func (x *Succession) GetSignatures() []string {
 	return nil
 }
 
-// Certificate is signed as one of these types; as Book if book_root is set.
+// Certificate is signed as one of these types; as Book if book_root is set, and otherwise as Verdict if verdict is.
 //
 //	Verdict(bytes32 registryId,uint64 registryEpoch,uint64 attestorEpoch,uint64 chainId,bytes32 signerSet,bytes32 policyHash,address wallet,uint8 kind,uint64 finalHeight,uint64 sweptHeight,uint64 sweptTimestamp)
 //	Book(bytes32 registryId,uint64 registryEpoch,uint64 attestorEpoch,uint64 chainId,bytes32 signerSet,bytes32 policyHash,bytes32 root)
+//	Summary(bytes32 registryId,uint64 registryEpoch,uint64 attestorEpoch,uint64 chainId,bytes32 signerSet,bytes32 policyHash,address wallet,bool complete,uint64 fromHeight,uint64 throughHeight,uint64 timestamp,uint64[] tallies)
+//
+// tallies has the five fields of each EventTally, in their order.
 type Certificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegistryId    string                 `protobuf:"bytes,1,opt,name=registry_id,json=registryId,proto3" json:"registry_id,omitempty"`
@@ -352,7 +355,9 @@ type Certificate struct {
 	// By a majority of signer_set and nobody else, in strictly ascending order of address. Each is r, a low s, and v 27 or 28.
 	Signatures []string `protobuf:"bytes,10,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// Every succession from the genesis signers to signer_set. A verifier skips those up to the set that it trusts.
-	Successions   []*Succession `protobuf:"bytes,11,rep,name=successions,proto3" json:"successions,omitempty"`
+	Successions []*Succession `protobuf:"bytes,11,rep,name=successions,proto3" json:"successions,omitempty"`
+	// It excludes verdict and book_root.
+	Summary       *Summary `protobuf:"bytes,12,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +465,13 @@ func (x *Certificate) GetSignatures() []string {
 func (x *Certificate) GetSuccessions() []*Succession {
 	if x != nil {
 		return x.Successions
+	}
+	return nil
+}
+
+func (x *Certificate) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -623,6 +635,119 @@ func (x *CertifyVerdictResponse) GetCertificate() *Certificate {
 	return nil
 }
 
+type CertifySummaryRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Wallet string                 `protobuf:"bytes,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
+	// As in CertifyVerdictRequest.
+	Policy        *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertifySummaryRequest) Reset() {
+	*x = CertifySummaryRequest{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertifySummaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertifySummaryRequest) ProtoMessage() {}
+
+func (x *CertifySummaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertifySummaryRequest.ProtoReflect.Descriptor instead.
+func (*CertifySummaryRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CertifySummaryRequest) GetWallet() string {
+	if x != nil {
+		return x.Wallet
+	}
+	return ""
+}
+
+func (x *CertifySummaryRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type CertifySummaryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Summary       *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	Certificate   *Certificate           `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertifySummaryResponse) Reset() {
+	*x = CertifySummaryResponse{}
+	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertifySummaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertifySummaryResponse) ProtoMessage() {}
+
+func (x *CertifySummaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertifySummaryResponse.ProtoReflect.Descriptor instead.
+func (*CertifySummaryResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CertifySummaryResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *CertifySummaryResponse) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *CertifySummaryResponse) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type CertifyBookRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Wallets []string               `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
@@ -636,7 +761,7 @@ type CertifyBookRequest struct {
 
 func (x *CertifyBookRequest) Reset() {
 	*x = CertifyBookRequest{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +773,7 @@ func (x *CertifyBookRequest) String() string {
 func (*CertifyBookRequest) ProtoMessage() {}
 
 func (x *CertifyBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[8]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +786,7 @@ func (x *CertifyBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyBookRequest.ProtoReflect.Descriptor instead.
 func (*CertifyBookRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{8}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertifyBookRequest) GetWallets() []string {
@@ -699,7 +824,7 @@ type CertifyBookResponse struct {
 
 func (x *CertifyBookResponse) Reset() {
 	*x = CertifyBookResponse{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +836,7 @@ func (x *CertifyBookResponse) String() string {
 func (*CertifyBookResponse) ProtoMessage() {}
 
 func (x *CertifyBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[9]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +849,7 @@ func (x *CertifyBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyBookResponse.ProtoReflect.Descriptor instead.
 func (*CertifyBookResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{9}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CertifyBookResponse) GetCommitIndex() uint64 {
@@ -765,7 +890,7 @@ type MergeBooksRequest struct {
 
 func (x *MergeBooksRequest) Reset() {
 	*x = MergeBooksRequest{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +902,7 @@ func (x *MergeBooksRequest) String() string {
 func (*MergeBooksRequest) ProtoMessage() {}
 
 func (x *MergeBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[10]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +915,7 @@ func (x *MergeBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeBooksRequest.ProtoReflect.Descriptor instead.
 func (*MergeBooksRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{10}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeBooksRequest) GetBooks() []*Certificate {
@@ -809,7 +934,7 @@ type MergeBooksResponse struct {
 
 func (x *MergeBooksResponse) Reset() {
 	*x = MergeBooksResponse{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +946,7 @@ func (x *MergeBooksResponse) String() string {
 func (*MergeBooksResponse) ProtoMessage() {}
 
 func (x *MergeBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[11]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +959,7 @@ func (x *MergeBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeBooksResponse.ProtoReflect.Descriptor instead.
 func (*MergeBooksResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{11}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeBooksResponse) GetCertificate() *Certificate {
@@ -860,7 +985,7 @@ type CertificateRequirements struct {
 
 func (x *CertificateRequirements) Reset() {
 	*x = CertificateRequirements{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +997,7 @@ func (x *CertificateRequirements) String() string {
 func (*CertificateRequirements) ProtoMessage() {}
 
 func (x *CertificateRequirements) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[12]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1010,7 @@ func (x *CertificateRequirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequirements.ProtoReflect.Descriptor instead.
 func (*CertificateRequirements) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{12}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CertificateRequirements) GetRegistryId() string {
@@ -947,7 +1072,7 @@ type CombinedCertificateRequirements struct {
 
 func (x *CombinedCertificateRequirements) Reset() {
 	*x = CombinedCertificateRequirements{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[13]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1084,7 @@ func (x *CombinedCertificateRequirements) String() string {
 func (*CombinedCertificateRequirements) ProtoMessage() {}
 
 func (x *CombinedCertificateRequirements) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[13]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1097,7 @@ func (x *CombinedCertificateRequirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombinedCertificateRequirements.ProtoReflect.Descriptor instead.
 func (*CombinedCertificateRequirements) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{13}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CombinedCertificateRequirements) GetParts() []*CertificateRequirements {
@@ -1001,7 +1126,7 @@ type CertificateReport struct {
 
 func (x *CertificateReport) Reset() {
 	*x = CertificateReport{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[14]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1138,7 @@ func (x *CertificateReport) String() string {
 func (*CertificateReport) ProtoMessage() {}
 
 func (x *CertificateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[14]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1151,7 @@ func (x *CertificateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateReport.ProtoReflect.Descriptor instead.
 func (*CertificateReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{14}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CertificateReport) GetVerdict() *CertifiedVerdict {
@@ -1091,7 +1216,7 @@ type CombinedCertificateReport struct {
 
 func (x *CombinedCertificateReport) Reset() {
 	*x = CombinedCertificateReport{}
-	mi := &file_bcr_v1_certificate_proto_msgTypes[15]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1228,7 @@ func (x *CombinedCertificateReport) String() string {
 func (*CombinedCertificateReport) ProtoMessage() {}
 
 func (x *CombinedCertificateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_certificate_proto_msgTypes[15]
+	mi := &file_bcr_v1_certificate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1241,7 @@ func (x *CombinedCertificateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombinedCertificateReport.ProtoReflect.Descriptor instead.
 func (*CombinedCertificateReport) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{15}
+	return file_bcr_v1_certificate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CombinedCertificateReport) GetVerdictCounts() map[string]uint64 {
@@ -1137,7 +1262,7 @@ var File_bcr_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\n" +
-	"\x18bcr/v1/certificate.proto\x12\x06bcr.v1\x1a\x14bcr/v1/verdict.proto\"\xd4\x02\n" +
+	"\x18bcr/v1/certificate.proto\x12\x06bcr.v1\x1a\x14bcr/v1/summary.proto\x1a\x14bcr/v1/verdict.proto\"\xd4\x02\n" +
 	"\x0fCertifiedPolicy\x12\x1f\n" +
 	"\vfilter_hash\x18\x01 \x01(\tR\n" +
 	"filterHash\x12!\n" +
@@ -1167,7 +1292,7 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\bnext_set\x18\x01 \x01(\v2\x11.bcr.v1.SignerSetR\anextSet\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\tR\n" +
-	"signatures\"\xb7\x03\n" +
+	"signatures\"\xe2\x03\n" +
 	"\vCertificate\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\tR\n" +
 	"registryId\x12%\n" +
@@ -1184,7 +1309,8 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"signatures\x18\n" +
 	" \x03(\tR\n" +
 	"signatures\x124\n" +
-	"\vsuccessions\x18\v \x03(\v2\x12.bcr.v1.SuccessionR\vsuccessions\"@\n" +
+	"\vsuccessions\x18\v \x03(\v2\x12.bcr.v1.SuccessionR\vsuccessions\x12)\n" +
+	"\asummary\x18\f \x01(\v2\x0f.bcr.v1.SummaryR\asummary\"@\n" +
 	"\x13CombinedCertificate\x12)\n" +
 	"\x05parts\x18\x01 \x03(\v2\x13.bcr.v1.CertificateR\x05parts\"W\n" +
 	"\x15CertifyVerdictRequest\x12\x16\n" +
@@ -1193,6 +1319,13 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\x16CertifyVerdictResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\x125\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\"W\n" +
+	"\x15CertifySummaryRequest\x12\x16\n" +
+	"\x06wallet\x18\x01 \x01(\tR\x06wallet\x12&\n" +
+	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"\x9d\x01\n" +
+	"\x16CertifySummaryResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
+	"\asummary\x18\x02 \x01(\v2\x0f.bcr.v1.SummaryR\asummary\x125\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x13.bcr.v1.CertificateR\vcertificate\"l\n" +
 	"\x12CertifyBookRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
@@ -1240,9 +1373,10 @@ const file_bcr_v1_certificate_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.bcr.v1.CertificateReportR\x05value:\x028\x012\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.bcr.v1.CertificateReportR\x05value:\x028\x012\xd7\x02\n" +
 	"\x12CertificateService\x12T\n" +
-	"\x0eCertifyVerdict\x12\x1d.bcr.v1.CertifyVerdictRequest\x1a\x1e.bcr.v1.CertifyVerdictResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\x0eCertifyVerdict\x12\x1d.bcr.v1.CertifyVerdictRequest\x1a\x1e.bcr.v1.CertifyVerdictResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\x0eCertifySummary\x12\x1d.bcr.v1.CertifySummaryRequest\x1a\x1e.bcr.v1.CertifySummaryResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\vCertifyBook\x12\x1a.bcr.v1.CertifyBookRequest\x1a\x1b.bcr.v1.CertifyBookResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
 	"MergeBooks\x12\x19.bcr.v1.MergeBooksRequest\x1a\x1a.bcr.v1.MergeBooksResponse\"\x03\x90\x02\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
@@ -1259,7 +1393,7 @@ func file_bcr_v1_certificate_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_certificate_proto_rawDescData
 }
 
-var file_bcr_v1_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_bcr_v1_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_bcr_v1_certificate_proto_goTypes = []any{
 	(*CertifiedPolicy)(nil),                 // 0: bcr.v1.CertifiedPolicy
 	(*CertifiedVerdict)(nil),                // 1: bcr.v1.CertifiedVerdict
@@ -1269,55 +1403,64 @@ var file_bcr_v1_certificate_proto_goTypes = []any{
 	(*CombinedCertificate)(nil),             // 5: bcr.v1.CombinedCertificate
 	(*CertifyVerdictRequest)(nil),           // 6: bcr.v1.CertifyVerdictRequest
 	(*CertifyVerdictResponse)(nil),          // 7: bcr.v1.CertifyVerdictResponse
-	(*CertifyBookRequest)(nil),              // 8: bcr.v1.CertifyBookRequest
-	(*CertifyBookResponse)(nil),             // 9: bcr.v1.CertifyBookResponse
-	(*MergeBooksRequest)(nil),               // 10: bcr.v1.MergeBooksRequest
-	(*MergeBooksResponse)(nil),              // 11: bcr.v1.MergeBooksResponse
-	(*CertificateRequirements)(nil),         // 12: bcr.v1.CertificateRequirements
-	(*CombinedCertificateRequirements)(nil), // 13: bcr.v1.CombinedCertificateRequirements
-	(*CertificateReport)(nil),               // 14: bcr.v1.CertificateReport
-	(*CombinedCertificateReport)(nil),       // 15: bcr.v1.CombinedCertificateReport
-	nil,                                     // 16: bcr.v1.CertificateReport.VerdictCountsEntry
-	nil,                                     // 17: bcr.v1.CombinedCertificateReport.VerdictCountsEntry
-	nil,                                     // 18: bcr.v1.CombinedCertificateReport.PartsEntry
-	(VerdictKind)(0),                        // 19: bcr.v1.VerdictKind
-	(*Policy)(nil),                          // 20: bcr.v1.Policy
-	(*Verdict)(nil),                         // 21: bcr.v1.Verdict
+	(*CertifySummaryRequest)(nil),           // 8: bcr.v1.CertifySummaryRequest
+	(*CertifySummaryResponse)(nil),          // 9: bcr.v1.CertifySummaryResponse
+	(*CertifyBookRequest)(nil),              // 10: bcr.v1.CertifyBookRequest
+	(*CertifyBookResponse)(nil),             // 11: bcr.v1.CertifyBookResponse
+	(*MergeBooksRequest)(nil),               // 12: bcr.v1.MergeBooksRequest
+	(*MergeBooksResponse)(nil),              // 13: bcr.v1.MergeBooksResponse
+	(*CertificateRequirements)(nil),         // 14: bcr.v1.CertificateRequirements
+	(*CombinedCertificateRequirements)(nil), // 15: bcr.v1.CombinedCertificateRequirements
+	(*CertificateReport)(nil),               // 16: bcr.v1.CertificateReport
+	(*CombinedCertificateReport)(nil),       // 17: bcr.v1.CombinedCertificateReport
+	nil,                                     // 18: bcr.v1.CertificateReport.VerdictCountsEntry
+	nil,                                     // 19: bcr.v1.CombinedCertificateReport.VerdictCountsEntry
+	nil,                                     // 20: bcr.v1.CombinedCertificateReport.PartsEntry
+	(VerdictKind)(0),                        // 21: bcr.v1.VerdictKind
+	(*Summary)(nil),                         // 22: bcr.v1.Summary
+	(*Policy)(nil),                          // 23: bcr.v1.Policy
+	(*Verdict)(nil),                         // 24: bcr.v1.Verdict
 }
 var file_bcr_v1_certificate_proto_depIdxs = []int32{
-	19, // 0: bcr.v1.CertifiedVerdict.kind:type_name -> bcr.v1.VerdictKind
+	21, // 0: bcr.v1.CertifiedVerdict.kind:type_name -> bcr.v1.VerdictKind
 	2,  // 1: bcr.v1.Succession.next_set:type_name -> bcr.v1.SignerSet
 	2,  // 2: bcr.v1.Certificate.signer_set:type_name -> bcr.v1.SignerSet
 	0,  // 3: bcr.v1.Certificate.policy:type_name -> bcr.v1.CertifiedPolicy
 	1,  // 4: bcr.v1.Certificate.verdict:type_name -> bcr.v1.CertifiedVerdict
 	3,  // 5: bcr.v1.Certificate.successions:type_name -> bcr.v1.Succession
-	4,  // 6: bcr.v1.CombinedCertificate.parts:type_name -> bcr.v1.Certificate
-	20, // 7: bcr.v1.CertifyVerdictRequest.policy:type_name -> bcr.v1.Policy
-	21, // 8: bcr.v1.CertifyVerdictResponse.verdict:type_name -> bcr.v1.Verdict
-	4,  // 9: bcr.v1.CertifyVerdictResponse.certificate:type_name -> bcr.v1.Certificate
-	20, // 10: bcr.v1.CertifyBookRequest.policy:type_name -> bcr.v1.Policy
-	21, // 11: bcr.v1.CertifyBookResponse.verdicts:type_name -> bcr.v1.Verdict
-	4,  // 12: bcr.v1.CertifyBookResponse.certificate:type_name -> bcr.v1.Certificate
-	4,  // 13: bcr.v1.MergeBooksRequest.books:type_name -> bcr.v1.Certificate
-	4,  // 14: bcr.v1.MergeBooksResponse.certificate:type_name -> bcr.v1.Certificate
-	2,  // 15: bcr.v1.CertificateRequirements.signer_set:type_name -> bcr.v1.SignerSet
-	12, // 16: bcr.v1.CombinedCertificateRequirements.parts:type_name -> bcr.v1.CertificateRequirements
-	1,  // 17: bcr.v1.CertificateReport.verdict:type_name -> bcr.v1.CertifiedVerdict
-	16, // 18: bcr.v1.CertificateReport.verdict_counts:type_name -> bcr.v1.CertificateReport.VerdictCountsEntry
-	17, // 19: bcr.v1.CombinedCertificateReport.verdict_counts:type_name -> bcr.v1.CombinedCertificateReport.VerdictCountsEntry
-	18, // 20: bcr.v1.CombinedCertificateReport.parts:type_name -> bcr.v1.CombinedCertificateReport.PartsEntry
-	14, // 21: bcr.v1.CombinedCertificateReport.PartsEntry.value:type_name -> bcr.v1.CertificateReport
-	6,  // 22: bcr.v1.CertificateService.CertifyVerdict:input_type -> bcr.v1.CertifyVerdictRequest
-	8,  // 23: bcr.v1.CertificateService.CertifyBook:input_type -> bcr.v1.CertifyBookRequest
-	10, // 24: bcr.v1.CertificateService.MergeBooks:input_type -> bcr.v1.MergeBooksRequest
-	7,  // 25: bcr.v1.CertificateService.CertifyVerdict:output_type -> bcr.v1.CertifyVerdictResponse
-	9,  // 26: bcr.v1.CertificateService.CertifyBook:output_type -> bcr.v1.CertifyBookResponse
-	11, // 27: bcr.v1.CertificateService.MergeBooks:output_type -> bcr.v1.MergeBooksResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 6: bcr.v1.Certificate.summary:type_name -> bcr.v1.Summary
+	4,  // 7: bcr.v1.CombinedCertificate.parts:type_name -> bcr.v1.Certificate
+	23, // 8: bcr.v1.CertifyVerdictRequest.policy:type_name -> bcr.v1.Policy
+	24, // 9: bcr.v1.CertifyVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	4,  // 10: bcr.v1.CertifyVerdictResponse.certificate:type_name -> bcr.v1.Certificate
+	23, // 11: bcr.v1.CertifySummaryRequest.policy:type_name -> bcr.v1.Policy
+	22, // 12: bcr.v1.CertifySummaryResponse.summary:type_name -> bcr.v1.Summary
+	4,  // 13: bcr.v1.CertifySummaryResponse.certificate:type_name -> bcr.v1.Certificate
+	23, // 14: bcr.v1.CertifyBookRequest.policy:type_name -> bcr.v1.Policy
+	24, // 15: bcr.v1.CertifyBookResponse.verdicts:type_name -> bcr.v1.Verdict
+	4,  // 16: bcr.v1.CertifyBookResponse.certificate:type_name -> bcr.v1.Certificate
+	4,  // 17: bcr.v1.MergeBooksRequest.books:type_name -> bcr.v1.Certificate
+	4,  // 18: bcr.v1.MergeBooksResponse.certificate:type_name -> bcr.v1.Certificate
+	2,  // 19: bcr.v1.CertificateRequirements.signer_set:type_name -> bcr.v1.SignerSet
+	14, // 20: bcr.v1.CombinedCertificateRequirements.parts:type_name -> bcr.v1.CertificateRequirements
+	1,  // 21: bcr.v1.CertificateReport.verdict:type_name -> bcr.v1.CertifiedVerdict
+	18, // 22: bcr.v1.CertificateReport.verdict_counts:type_name -> bcr.v1.CertificateReport.VerdictCountsEntry
+	19, // 23: bcr.v1.CombinedCertificateReport.verdict_counts:type_name -> bcr.v1.CombinedCertificateReport.VerdictCountsEntry
+	20, // 24: bcr.v1.CombinedCertificateReport.parts:type_name -> bcr.v1.CombinedCertificateReport.PartsEntry
+	16, // 25: bcr.v1.CombinedCertificateReport.PartsEntry.value:type_name -> bcr.v1.CertificateReport
+	6,  // 26: bcr.v1.CertificateService.CertifyVerdict:input_type -> bcr.v1.CertifyVerdictRequest
+	8,  // 27: bcr.v1.CertificateService.CertifySummary:input_type -> bcr.v1.CertifySummaryRequest
+	10, // 28: bcr.v1.CertificateService.CertifyBook:input_type -> bcr.v1.CertifyBookRequest
+	12, // 29: bcr.v1.CertificateService.MergeBooks:input_type -> bcr.v1.MergeBooksRequest
+	7,  // 30: bcr.v1.CertificateService.CertifyVerdict:output_type -> bcr.v1.CertifyVerdictResponse
+	9,  // 31: bcr.v1.CertificateService.CertifySummary:output_type -> bcr.v1.CertifySummaryResponse
+	11, // 32: bcr.v1.CertificateService.CertifyBook:output_type -> bcr.v1.CertifyBookResponse
+	13, // 33: bcr.v1.CertificateService.MergeBooks:output_type -> bcr.v1.MergeBooksResponse
+	30, // [30:34] is the sub-list for method output_type
+	26, // [26:30] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_certificate_proto_init() }
@@ -1325,6 +1468,7 @@ func file_bcr_v1_certificate_proto_init() {
 	if File_bcr_v1_certificate_proto != nil {
 		return
 	}
+	file_bcr_v1_summary_proto_init()
 	file_bcr_v1_verdict_proto_init()
 	file_bcr_v1_certificate_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
@@ -1333,7 +1477,7 @@ func file_bcr_v1_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_certificate_proto_rawDesc), len(file_bcr_v1_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

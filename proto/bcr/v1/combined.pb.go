@@ -322,11 +322,250 @@ func (x *BatchGetCombinedVerdictsResponse) GetOutlineIndexes() []uint32 {
 	return nil
 }
 
+type GetCombinedSummariesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 2,000, and exactly one with certify.
+	Wallets      []string            `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Requirements []*ChainRequirement `protobuf:"bytes,2,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	// Have each chain sign its part, as CertifySummary does.
+	Certify       bool `protobuf:"varint,3,opt,name=certify,proto3" json:"certify,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCombinedSummariesRequest) Reset() {
+	*x = GetCombinedSummariesRequest{}
+	mi := &file_bcr_v1_combined_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCombinedSummariesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCombinedSummariesRequest) ProtoMessage() {}
+
+func (x *GetCombinedSummariesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_combined_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCombinedSummariesRequest.ProtoReflect.Descriptor instead.
+func (*GetCombinedSummariesRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_combined_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetCombinedSummariesRequest) GetWallets() []string {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *GetCombinedSummariesRequest) GetRequirements() []*ChainRequirement {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *GetCombinedSummariesRequest) GetCertify() bool {
+	if x != nil {
+		return x.Certify
+	}
+	return false
+}
+
+type GetCombinedSummariesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In request order.
+	Summaries []*CombinedSummary `protobuf:"bytes,1,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// Set with certify.
+	Certificate   *CombinedCertificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCombinedSummariesResponse) Reset() {
+	*x = GetCombinedSummariesResponse{}
+	mi := &file_bcr_v1_combined_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCombinedSummariesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCombinedSummariesResponse) ProtoMessage() {}
+
+func (x *GetCombinedSummariesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_combined_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCombinedSummariesResponse.ProtoReflect.Descriptor instead.
+func (*GetCombinedSummariesResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_combined_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetCombinedSummariesResponse) GetSummaries() []*CombinedSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *GetCombinedSummariesResponse) GetCertificate() *CombinedCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+type StreamCombinedVerdictsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in StreamVerdictsRequest. A resumed stream can repeat the events of a wallet that it had reported.
+	Wallets       []string            `protobuf:"bytes,1,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Requirements  []*ChainRequirement `protobuf:"bytes,2,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	Cursors       []uint64            `protobuf:"varint,3,rep,packed,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamCombinedVerdictsRequest) Reset() {
+	*x = StreamCombinedVerdictsRequest{}
+	mi := &file_bcr_v1_combined_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamCombinedVerdictsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamCombinedVerdictsRequest) ProtoMessage() {}
+
+func (x *StreamCombinedVerdictsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_combined_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamCombinedVerdictsRequest.ProtoReflect.Descriptor instead.
+func (*StreamCombinedVerdictsRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_combined_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StreamCombinedVerdictsRequest) GetWallets() []string {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *StreamCombinedVerdictsRequest) GetRequirements() []*ChainRequirement {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *StreamCombinedVerdictsRequest) GetCursors() []uint64 {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// StreamCombinedVerdictsResponse is sent as often as a StreamVerdictsResponse, whose fields it has.
+type StreamCombinedVerdictsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each names its chain, and has all parts.
+	Changes              []*VerdictChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	PendingCount         uint32           `protobuf:"varint,2,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	CleanVerdictsCurrent bool             `protobuf:"varint,3,opt,name=clean_verdicts_current,json=cleanVerdictsCurrent,proto3" json:"clean_verdicts_current,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *StreamCombinedVerdictsResponse) Reset() {
+	*x = StreamCombinedVerdictsResponse{}
+	mi := &file_bcr_v1_combined_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamCombinedVerdictsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamCombinedVerdictsResponse) ProtoMessage() {}
+
+func (x *StreamCombinedVerdictsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_combined_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamCombinedVerdictsResponse.ProtoReflect.Descriptor instead.
+func (*StreamCombinedVerdictsResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_combined_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StreamCombinedVerdictsResponse) GetChanges() []*VerdictChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *StreamCombinedVerdictsResponse) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *StreamCombinedVerdictsResponse) GetCleanVerdictsCurrent() bool {
+	if x != nil {
+		return x.CleanVerdictsCurrent
+	}
+	return false
+}
+
 var File_bcr_v1_combined_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_combined_proto_rawDesc = "" +
 	"\n" +
-	"\x15bcr/v1/combined.proto\x12\x06bcr.v1\x1a\x18bcr/v1/certificate.proto\x1a\x14bcr/v1/verdict.proto\"q\n" +
+	"\x15bcr/v1/combined.proto\x12\x06bcr.v1\x1a\x18bcr/v1/certificate.proto\x1a\x15bcr/v1/registry.proto\x1a\x14bcr/v1/summary.proto\x1a\x14bcr/v1/verdict.proto\"q\n" +
 	"\x10ChainRequirement\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x1f\n" +
 	"\vregistry_id\x18\x02 \x01(\tR\n" +
@@ -346,10 +585,27 @@ const file_bcr_v1_combined_proto_rawDesc = "" +
 	" BatchGetCombinedVerdictsResponse\x123\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x17.bcr.v1.CombinedVerdictR\bverdicts\x123\n" +
 	"\boutlines\x18\x02 \x03(\v2\x17.bcr.v1.CombinedVerdictR\boutlines\x12'\n" +
-	"\x0foutline_indexes\x18\x03 \x03(\rR\x0eoutlineIndexes2\xe7\x01\n" +
+	"\x0foutline_indexes\x18\x03 \x03(\rR\x0eoutlineIndexes\"\x8f\x01\n" +
+	"\x1bGetCombinedSummariesRequest\x12\x18\n" +
+	"\awallets\x18\x01 \x03(\tR\awallets\x12<\n" +
+	"\frequirements\x18\x02 \x03(\v2\x18.bcr.v1.ChainRequirementR\frequirements\x12\x18\n" +
+	"\acertify\x18\x03 \x01(\bR\acertify\"\x94\x01\n" +
+	"\x1cGetCombinedSummariesResponse\x125\n" +
+	"\tsummaries\x18\x01 \x03(\v2\x17.bcr.v1.CombinedSummaryR\tsummaries\x12=\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x1b.bcr.v1.CombinedCertificateR\vcertificate\"\x91\x01\n" +
+	"\x1dStreamCombinedVerdictsRequest\x12\x18\n" +
+	"\awallets\x18\x01 \x03(\tR\awallets\x12<\n" +
+	"\frequirements\x18\x02 \x03(\v2\x18.bcr.v1.ChainRequirementR\frequirements\x12\x18\n" +
+	"\acursors\x18\x03 \x03(\x04R\acursors\"\xac\x01\n" +
+	"\x1eStreamCombinedVerdictsResponse\x12/\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.bcr.v1.VerdictChangeR\achanges\x12#\n" +
+	"\rpending_count\x18\x02 \x01(\rR\fpendingCount\x124\n" +
+	"\x16clean_verdicts_current\x18\x03 \x01(\bR\x14cleanVerdictsCurrent2\xba\x03\n" +
 	"\x0fCombinedService\x12`\n" +
 	"\x12GetCombinedVerdict\x12!.bcr.v1.GetCombinedVerdictRequest\x1a\".bcr.v1.GetCombinedVerdictResponse\"\x03\x90\x02\x01\x12r\n" +
-	"\x18BatchGetCombinedVerdicts\x12'.bcr.v1.BatchGetCombinedVerdictsRequest\x1a(.bcr.v1.BatchGetCombinedVerdictsResponse\"\x03\x90\x02\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
+	"\x18BatchGetCombinedVerdicts\x12'.bcr.v1.BatchGetCombinedVerdictsRequest\x1a(.bcr.v1.BatchGetCombinedVerdictsResponse\"\x03\x90\x02\x01\x12f\n" +
+	"\x14GetCombinedSummaries\x12#.bcr.v1.GetCombinedSummariesRequest\x1a$.bcr.v1.GetCombinedSummariesResponse\"\x03\x90\x02\x01\x12i\n" +
+	"\x16StreamCombinedVerdicts\x12%.bcr.v1.StreamCombinedVerdictsRequest\x1a&.bcr.v1.StreamCombinedVerdictsResponse0\x01B1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"
 
 var (
 	file_bcr_v1_combined_proto_rawDescOnce sync.Once
@@ -363,34 +619,49 @@ func file_bcr_v1_combined_proto_rawDescGZIP() []byte {
 	return file_bcr_v1_combined_proto_rawDescData
 }
 
-var file_bcr_v1_combined_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_bcr_v1_combined_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_bcr_v1_combined_proto_goTypes = []any{
 	(*ChainRequirement)(nil),                 // 0: bcr.v1.ChainRequirement
 	(*GetCombinedVerdictRequest)(nil),        // 1: bcr.v1.GetCombinedVerdictRequest
 	(*GetCombinedVerdictResponse)(nil),       // 2: bcr.v1.GetCombinedVerdictResponse
 	(*BatchGetCombinedVerdictsRequest)(nil),  // 3: bcr.v1.BatchGetCombinedVerdictsRequest
 	(*BatchGetCombinedVerdictsResponse)(nil), // 4: bcr.v1.BatchGetCombinedVerdictsResponse
-	(*Policy)(nil),                           // 5: bcr.v1.Policy
-	(*CombinedVerdict)(nil),                  // 6: bcr.v1.CombinedVerdict
-	(*CombinedCertificate)(nil),              // 7: bcr.v1.CombinedCertificate
+	(*GetCombinedSummariesRequest)(nil),      // 5: bcr.v1.GetCombinedSummariesRequest
+	(*GetCombinedSummariesResponse)(nil),     // 6: bcr.v1.GetCombinedSummariesResponse
+	(*StreamCombinedVerdictsRequest)(nil),    // 7: bcr.v1.StreamCombinedVerdictsRequest
+	(*StreamCombinedVerdictsResponse)(nil),   // 8: bcr.v1.StreamCombinedVerdictsResponse
+	(*Policy)(nil),                           // 9: bcr.v1.Policy
+	(*CombinedVerdict)(nil),                  // 10: bcr.v1.CombinedVerdict
+	(*CombinedCertificate)(nil),              // 11: bcr.v1.CombinedCertificate
+	(*CombinedSummary)(nil),                  // 12: bcr.v1.CombinedSummary
+	(*VerdictChange)(nil),                    // 13: bcr.v1.VerdictChange
 }
 var file_bcr_v1_combined_proto_depIdxs = []int32{
-	5, // 0: bcr.v1.ChainRequirement.policy:type_name -> bcr.v1.Policy
-	0, // 1: bcr.v1.GetCombinedVerdictRequest.requirements:type_name -> bcr.v1.ChainRequirement
-	6, // 2: bcr.v1.GetCombinedVerdictResponse.verdict:type_name -> bcr.v1.CombinedVerdict
-	7, // 3: bcr.v1.GetCombinedVerdictResponse.certificate:type_name -> bcr.v1.CombinedCertificate
-	0, // 4: bcr.v1.BatchGetCombinedVerdictsRequest.requirements:type_name -> bcr.v1.ChainRequirement
-	6, // 5: bcr.v1.BatchGetCombinedVerdictsResponse.verdicts:type_name -> bcr.v1.CombinedVerdict
-	6, // 6: bcr.v1.BatchGetCombinedVerdictsResponse.outlines:type_name -> bcr.v1.CombinedVerdict
-	1, // 7: bcr.v1.CombinedService.GetCombinedVerdict:input_type -> bcr.v1.GetCombinedVerdictRequest
-	3, // 8: bcr.v1.CombinedService.BatchGetCombinedVerdicts:input_type -> bcr.v1.BatchGetCombinedVerdictsRequest
-	2, // 9: bcr.v1.CombinedService.GetCombinedVerdict:output_type -> bcr.v1.GetCombinedVerdictResponse
-	4, // 10: bcr.v1.CombinedService.BatchGetCombinedVerdicts:output_type -> bcr.v1.BatchGetCombinedVerdictsResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9,  // 0: bcr.v1.ChainRequirement.policy:type_name -> bcr.v1.Policy
+	0,  // 1: bcr.v1.GetCombinedVerdictRequest.requirements:type_name -> bcr.v1.ChainRequirement
+	10, // 2: bcr.v1.GetCombinedVerdictResponse.verdict:type_name -> bcr.v1.CombinedVerdict
+	11, // 3: bcr.v1.GetCombinedVerdictResponse.certificate:type_name -> bcr.v1.CombinedCertificate
+	0,  // 4: bcr.v1.BatchGetCombinedVerdictsRequest.requirements:type_name -> bcr.v1.ChainRequirement
+	10, // 5: bcr.v1.BatchGetCombinedVerdictsResponse.verdicts:type_name -> bcr.v1.CombinedVerdict
+	10, // 6: bcr.v1.BatchGetCombinedVerdictsResponse.outlines:type_name -> bcr.v1.CombinedVerdict
+	0,  // 7: bcr.v1.GetCombinedSummariesRequest.requirements:type_name -> bcr.v1.ChainRequirement
+	12, // 8: bcr.v1.GetCombinedSummariesResponse.summaries:type_name -> bcr.v1.CombinedSummary
+	11, // 9: bcr.v1.GetCombinedSummariesResponse.certificate:type_name -> bcr.v1.CombinedCertificate
+	0,  // 10: bcr.v1.StreamCombinedVerdictsRequest.requirements:type_name -> bcr.v1.ChainRequirement
+	13, // 11: bcr.v1.StreamCombinedVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	1,  // 12: bcr.v1.CombinedService.GetCombinedVerdict:input_type -> bcr.v1.GetCombinedVerdictRequest
+	3,  // 13: bcr.v1.CombinedService.BatchGetCombinedVerdicts:input_type -> bcr.v1.BatchGetCombinedVerdictsRequest
+	5,  // 14: bcr.v1.CombinedService.GetCombinedSummaries:input_type -> bcr.v1.GetCombinedSummariesRequest
+	7,  // 15: bcr.v1.CombinedService.StreamCombinedVerdicts:input_type -> bcr.v1.StreamCombinedVerdictsRequest
+	2,  // 16: bcr.v1.CombinedService.GetCombinedVerdict:output_type -> bcr.v1.GetCombinedVerdictResponse
+	4,  // 17: bcr.v1.CombinedService.BatchGetCombinedVerdicts:output_type -> bcr.v1.BatchGetCombinedVerdictsResponse
+	6,  // 18: bcr.v1.CombinedService.GetCombinedSummaries:output_type -> bcr.v1.GetCombinedSummariesResponse
+	8,  // 19: bcr.v1.CombinedService.StreamCombinedVerdicts:output_type -> bcr.v1.StreamCombinedVerdictsResponse
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_combined_proto_init() }
@@ -399,6 +670,8 @@ func file_bcr_v1_combined_proto_init() {
 		return
 	}
 	file_bcr_v1_certificate_proto_init()
+	file_bcr_v1_registry_proto_init()
+	file_bcr_v1_summary_proto_init()
 	file_bcr_v1_verdict_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -406,7 +679,7 @@ func file_bcr_v1_combined_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_combined_proto_rawDesc), len(file_bcr_v1_combined_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

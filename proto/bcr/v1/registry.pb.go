@@ -4553,6 +4553,119 @@ func (x *GetHistoryResponse) GetFirstHeight() uint64 {
 	return 0
 }
 
+type GetSummariesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consistency   *Consistency           `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Wallets       []string               `protobuf:"bytes,2,rep,name=wallets,proto3" json:"wallets,omitempty"`
+	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSummariesRequest) Reset() {
+	*x = GetSummariesRequest{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSummariesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSummariesRequest) ProtoMessage() {}
+
+func (x *GetSummariesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSummariesRequest.ProtoReflect.Descriptor instead.
+func (*GetSummariesRequest) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *GetSummariesRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *GetSummariesRequest) GetWallets() []string {
+	if x != nil {
+		return x.Wallets
+	}
+	return nil
+}
+
+func (x *GetSummariesRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type GetSummariesResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// In request order.
+	Summaries     []*Summary `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSummariesResponse) Reset() {
+	*x = GetSummariesResponse{}
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSummariesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSummariesResponse) ProtoMessage() {}
+
+func (x *GetSummariesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSummariesResponse.ProtoReflect.Descriptor instead.
+func (*GetSummariesResponse) Descriptor() ([]byte, []int) {
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *GetSummariesResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetSummariesResponse) GetSummaries() []*Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
 type StreamVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000 distinct wallets. Follow a larger book with several streams.
@@ -4569,7 +4682,7 @@ type StreamVerdictsRequest struct {
 
 func (x *StreamVerdictsRequest) Reset() {
 	*x = StreamVerdictsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4694,7 @@ func (x *StreamVerdictsRequest) String() string {
 func (*StreamVerdictsRequest) ProtoMessage() {}
 
 func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[65]
+	mi := &file_bcr_v1_registry_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4707,7 @@ func (x *StreamVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{65}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StreamVerdictsRequest) GetWallets() []string {
@@ -4645,7 +4758,7 @@ type VerdictChange struct {
 
 func (x *VerdictChange) Reset() {
 	*x = VerdictChange{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4770,7 @@ func (x *VerdictChange) String() string {
 func (*VerdictChange) ProtoMessage() {}
 
 func (x *VerdictChange) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[66]
+	mi := &file_bcr_v1_registry_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4783,7 @@ func (x *VerdictChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictChange.ProtoReflect.Descriptor instead.
 func (*VerdictChange) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{66}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VerdictChange) GetWallets() []string {
@@ -4762,7 +4875,7 @@ type StreamVerdictsResponse struct {
 
 func (x *StreamVerdictsResponse) Reset() {
 	*x = StreamVerdictsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4887,7 @@ func (x *StreamVerdictsResponse) String() string {
 func (*StreamVerdictsResponse) ProtoMessage() {}
 
 func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[67]
+	mi := &file_bcr_v1_registry_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +4900,7 @@ func (x *StreamVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*StreamVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{67}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StreamVerdictsResponse) GetCommitIndex() uint64 {
@@ -4833,7 +4946,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4958,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[68]
+	mi := &file_bcr_v1_registry_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4971,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{68}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{70}
 }
 
 type GetReplicaStatusResponse struct {
@@ -4892,7 +5005,7 @@ type GetReplicaStatusResponse struct {
 
 func (x *GetReplicaStatusResponse) Reset() {
 	*x = GetReplicaStatusResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[69]
+	mi := &file_bcr_v1_registry_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5017,7 @@ func (x *GetReplicaStatusResponse) String() string {
 func (*GetReplicaStatusResponse) ProtoMessage() {}
 
 func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[69]
+	mi := &file_bcr_v1_registry_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5030,7 @@ func (x *GetReplicaStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{69}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetReplicaStatusResponse) GetCommitIndex() uint64 {
@@ -5037,7 +5150,7 @@ type StreamDecisionsRequest struct {
 
 func (x *StreamDecisionsRequest) Reset() {
 	*x = StreamDecisionsRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[70]
+	mi := &file_bcr_v1_registry_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5162,7 @@ func (x *StreamDecisionsRequest) String() string {
 func (*StreamDecisionsRequest) ProtoMessage() {}
 
 func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[70]
+	mi := &file_bcr_v1_registry_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5175,7 @@ func (x *StreamDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{70}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StreamDecisionsRequest) GetFrom() *Cursor {
@@ -5091,7 +5204,7 @@ type StreamDecisionsResponse struct {
 
 func (x *StreamDecisionsResponse) Reset() {
 	*x = StreamDecisionsResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[71]
+	mi := &file_bcr_v1_registry_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5216,7 @@ func (x *StreamDecisionsResponse) String() string {
 func (*StreamDecisionsResponse) ProtoMessage() {}
 
 func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[71]
+	mi := &file_bcr_v1_registry_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5229,7 @@ func (x *StreamDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*StreamDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{71}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StreamDecisionsResponse) GetCommitIndex() uint64 {
@@ -5149,7 +5262,7 @@ type StreamSweepRequest struct {
 
 func (x *StreamSweepRequest) Reset() {
 	*x = StreamSweepRequest{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[72]
+	mi := &file_bcr_v1_registry_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5274,7 @@ func (x *StreamSweepRequest) String() string {
 func (*StreamSweepRequest) ProtoMessage() {}
 
 func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[72]
+	mi := &file_bcr_v1_registry_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5287,7 @@ func (x *StreamSweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepRequest.ProtoReflect.Descriptor instead.
 func (*StreamSweepRequest) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{72}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *StreamSweepRequest) GetRegistryEpoch() uint64 {
@@ -5216,7 +5329,7 @@ type SweepFilter struct {
 
 func (x *SweepFilter) Reset() {
 	*x = SweepFilter{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[73]
+	mi := &file_bcr_v1_registry_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +5341,7 @@ func (x *SweepFilter) String() string {
 func (*SweepFilter) ProtoMessage() {}
 
 func (x *SweepFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[73]
+	mi := &file_bcr_v1_registry_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5354,7 @@ func (x *SweepFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFilter.ProtoReflect.Descriptor instead.
 func (*SweepFilter) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{73}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SweepFilter) GetFilterId() uint64 {
@@ -5292,7 +5405,7 @@ type StreamSweepResponse struct {
 
 func (x *StreamSweepResponse) Reset() {
 	*x = StreamSweepResponse{}
-	mi := &file_bcr_v1_registry_proto_msgTypes[74]
+	mi := &file_bcr_v1_registry_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5304,7 +5417,7 @@ func (x *StreamSweepResponse) String() string {
 func (*StreamSweepResponse) ProtoMessage() {}
 
 func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_v1_registry_proto_msgTypes[74]
+	mi := &file_bcr_v1_registry_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5317,7 +5430,7 @@ func (x *StreamSweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSweepResponse.ProtoReflect.Descriptor instead.
 func (*StreamSweepResponse) Descriptor() ([]byte, []int) {
-	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{74}
+	return file_bcr_v1_registry_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *StreamSweepResponse) GetCommitIndex() uint64 {
@@ -5401,7 +5514,7 @@ var File_bcr_v1_registry_proto protoreflect.FileDescriptor
 
 const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/health.proto\x1a\x13bcr/v1/series.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
+	"\x15bcr/v1/registry.proto\x12\x06bcr.v1\x1a\x16bcr/v1/decisions.proto\x1a\x13bcr/v1/errors.proto\x1a\x13bcr/v1/health.proto\x1a\x13bcr/v1/series.proto\x1a\x14bcr/v1/summary.proto\x1a\x12bcr/v1/types.proto\x1a\x14bcr/v1/verdict.proto\"Z\n" +
 	"\vConsistency\x12*\n" +
 	"\x10min_commit_index\x18\x01 \x01(\x04H\x00R\x0eminCommitIndex\x12\x16\n" +
 	"\x05stale\x18\x02 \x01(\bH\x00R\x05staleB\a\n" +
@@ -5738,7 +5851,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\a \x01(\fR\rnextPageToken\x12\x1a\n" +
 	"\bcomplete\x18\b \x01(\bR\bcomplete\x122\n" +
 	"\x15uncounted_event_count\x18\x14 \x01(\x04R\x13uncountedEventCount\x12!\n" +
-	"\ffirst_height\x18\x15 \x01(\x04R\vfirstHeight\"s\n" +
+	"\ffirst_height\x18\x15 \x01(\x04R\vfirstHeight\"\x8e\x01\n" +
+	"\x13GetSummariesRequest\x125\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x18\n" +
+	"\awallets\x18\x02 \x03(\tR\awallets\x12&\n" +
+	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\"h\n" +
+	"\x14GetSummariesResponse\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12-\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x0f.bcr.v1.SummaryR\tsummaries\"s\n" +
 	"\x15StreamVerdictsRequest\x12\x18\n" +
 	"\awallets\x18\x01 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
@@ -5822,7 +5942,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_FOLLOWER\x10\x03\x12\x1a\n" +
 	"\x16REPLICA_ROLE_CANDIDATE\x10\x04\x12\x17\n" +
-	"\x13REPLICA_ROLE_LEADER\x10\x052\xfa\x14\n" +
+	"\x13REPLICA_ROLE_LEADER\x10\x052\xca\x15\n" +
 	"\x0fRegistryService\x12F\n" +
 	"\vSubmitClaim\x12\x1a.bcr.v1.SubmitClaimRequest\x1a\x1b.bcr.v1.SubmitClaimResponse\x127\n" +
 	"\x06Refute\x12\x15.bcr.v1.RefuteRequest\x1a\x16.bcr.v1.RefuteResponse\x12O\n" +
@@ -5856,7 +5976,8 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"PlanClaims\x12\x19.bcr.v1.PlanClaimsRequest\x1a\x1a.bcr.v1.PlanClaimsResponse\"\x03\x90\x02\x01\x12c\n" +
 	"\x13ListRequiredMembers\x12\".bcr.v1.ListRequiredMembersRequest\x1a#.bcr.v1.ListRequiredMembersResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\n" +
-	"GetHistory\x12\x19.bcr.v1.GetHistoryRequest\x1a\x1a.bcr.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"GetHistory\x12\x19.bcr.v1.GetHistoryRequest\x1a\x1a.bcr.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\fGetSummaries\x12\x1b.bcr.v1.GetSummariesRequest\x1a\x1c.bcr.v1.GetSummariesResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x10GetReplicaStatus\x12\x1f.bcr.v1.GetReplicaStatusRequest\x1a .bcr.v1.GetReplicaStatusResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\tGetHealth\x12\x18.bcr.v1.GetHealthRequest\x1a\x19.bcr.v1.GetHealthResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\x0fReportReadiness\x12\x1e.bcr.v1.ReportReadinessRequest\x1a\x1f.bcr.v1.ReportReadinessResponse\"\x03\x90\x02\x02\x12B\n" +
@@ -5878,7 +5999,7 @@ func file_bcr_v1_registry_proto_rawDescGZIP() []byte {
 }
 
 var file_bcr_v1_registry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_bcr_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_bcr_v1_registry_proto_goTypes = []any{
 	(Renewal)(0),                        // 0: bcr.v1.Renewal
 	(EventMark)(0),                      // 1: bcr.v1.EventMark
@@ -5948,206 +6069,214 @@ var file_bcr_v1_registry_proto_goTypes = []any{
 	(*GetHistoryRequest)(nil),           // 65: bcr.v1.GetHistoryRequest
 	(*HistoryEvent)(nil),                // 66: bcr.v1.HistoryEvent
 	(*GetHistoryResponse)(nil),          // 67: bcr.v1.GetHistoryResponse
-	(*StreamVerdictsRequest)(nil),       // 68: bcr.v1.StreamVerdictsRequest
-	(*VerdictChange)(nil),               // 69: bcr.v1.VerdictChange
-	(*StreamVerdictsResponse)(nil),      // 70: bcr.v1.StreamVerdictsResponse
-	(*GetReplicaStatusRequest)(nil),     // 71: bcr.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil),    // 72: bcr.v1.GetReplicaStatusResponse
-	(*StreamDecisionsRequest)(nil),      // 73: bcr.v1.StreamDecisionsRequest
-	(*StreamDecisionsResponse)(nil),     // 74: bcr.v1.StreamDecisionsResponse
-	(*StreamSweepRequest)(nil),          // 75: bcr.v1.StreamSweepRequest
-	(*SweepFilter)(nil),                 // 76: bcr.v1.SweepFilter
-	(*StreamSweepResponse)(nil),         // 77: bcr.v1.StreamSweepResponse
-	(*ErrorReport)(nil),                 // 78: bcr.v1.ErrorReport
-	(*Claim)(nil),                       // 79: bcr.v1.Claim
-	(*EventProof)(nil),                  // 80: bcr.v1.EventProof
-	(*Settlement)(nil),                  // 81: bcr.v1.Settlement
-	(*Transfer)(nil),                    // 82: bcr.v1.Transfer
-	(*Watermark)(nil),                   // 83: bcr.v1.Watermark
-	(*SignedCheckpoint)(nil),            // 84: bcr.v1.SignedCheckpoint
-	(*Rotation)(nil),                    // 85: bcr.v1.Rotation
-	(*SourceDescriptor)(nil),            // 86: bcr.v1.SourceDescriptor
-	(*Checkpoint)(nil),                  // 87: bcr.v1.Checkpoint
-	(*Limits)(nil),                      // 88: bcr.v1.Limits
-	(*DesignatedAccounts)(nil),          // 89: bcr.v1.DesignatedAccounts
-	(*Series)(nil),                      // 90: bcr.v1.Series
-	(*AttestorSet)(nil),                 // 91: bcr.v1.AttestorSet
-	(*SealedClaim)(nil),                 // 92: bcr.v1.SealedClaim
-	(ClaimStatus)(0),                    // 93: bcr.v1.ClaimStatus
-	(*Event)(nil),                       // 94: bcr.v1.Event
-	(*Position)(nil),                    // 95: bcr.v1.Position
-	(*Policy)(nil),                      // 96: bcr.v1.Policy
-	(*Verdict)(nil),                     // 97: bcr.v1.Verdict
-	(*HeightRange)(nil),                 // 98: bcr.v1.HeightRange
-	(*Scope)(nil),                       // 99: bcr.v1.Scope
-	(VerdictKind)(0),                    // 100: bcr.v1.VerdictKind
-	(VerdictReason)(0),                  // 101: bcr.v1.VerdictReason
-	(*VerdictPart)(nil),                 // 102: bcr.v1.VerdictPart
-	(*Replica)(nil),                     // 103: bcr.v1.Replica
-	(*Cursor)(nil),                      // 104: bcr.v1.Cursor
-	(*Decision)(nil),                    // 105: bcr.v1.Decision
-	(*GetHealthRequest)(nil),            // 106: bcr.v1.GetHealthRequest
-	(*ReportReadinessRequest)(nil),      // 107: bcr.v1.ReportReadinessRequest
-	(*GetHealthResponse)(nil),           // 108: bcr.v1.GetHealthResponse
-	(*ReportReadinessResponse)(nil),     // 109: bcr.v1.ReportReadinessResponse
+	(*GetSummariesRequest)(nil),         // 68: bcr.v1.GetSummariesRequest
+	(*GetSummariesResponse)(nil),        // 69: bcr.v1.GetSummariesResponse
+	(*StreamVerdictsRequest)(nil),       // 70: bcr.v1.StreamVerdictsRequest
+	(*VerdictChange)(nil),               // 71: bcr.v1.VerdictChange
+	(*StreamVerdictsResponse)(nil),      // 72: bcr.v1.StreamVerdictsResponse
+	(*GetReplicaStatusRequest)(nil),     // 73: bcr.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),    // 74: bcr.v1.GetReplicaStatusResponse
+	(*StreamDecisionsRequest)(nil),      // 75: bcr.v1.StreamDecisionsRequest
+	(*StreamDecisionsResponse)(nil),     // 76: bcr.v1.StreamDecisionsResponse
+	(*StreamSweepRequest)(nil),          // 77: bcr.v1.StreamSweepRequest
+	(*SweepFilter)(nil),                 // 78: bcr.v1.SweepFilter
+	(*StreamSweepResponse)(nil),         // 79: bcr.v1.StreamSweepResponse
+	(*ErrorReport)(nil),                 // 80: bcr.v1.ErrorReport
+	(*Claim)(nil),                       // 81: bcr.v1.Claim
+	(*EventProof)(nil),                  // 82: bcr.v1.EventProof
+	(*Settlement)(nil),                  // 83: bcr.v1.Settlement
+	(*Transfer)(nil),                    // 84: bcr.v1.Transfer
+	(*Watermark)(nil),                   // 85: bcr.v1.Watermark
+	(*SignedCheckpoint)(nil),            // 86: bcr.v1.SignedCheckpoint
+	(*Rotation)(nil),                    // 87: bcr.v1.Rotation
+	(*SourceDescriptor)(nil),            // 88: bcr.v1.SourceDescriptor
+	(*Checkpoint)(nil),                  // 89: bcr.v1.Checkpoint
+	(*Limits)(nil),                      // 90: bcr.v1.Limits
+	(*DesignatedAccounts)(nil),          // 91: bcr.v1.DesignatedAccounts
+	(*Series)(nil),                      // 92: bcr.v1.Series
+	(*AttestorSet)(nil),                 // 93: bcr.v1.AttestorSet
+	(*SealedClaim)(nil),                 // 94: bcr.v1.SealedClaim
+	(ClaimStatus)(0),                    // 95: bcr.v1.ClaimStatus
+	(*Event)(nil),                       // 96: bcr.v1.Event
+	(*Position)(nil),                    // 97: bcr.v1.Position
+	(*Policy)(nil),                      // 98: bcr.v1.Policy
+	(*Verdict)(nil),                     // 99: bcr.v1.Verdict
+	(*HeightRange)(nil),                 // 100: bcr.v1.HeightRange
+	(*Scope)(nil),                       // 101: bcr.v1.Scope
+	(*Summary)(nil),                     // 102: bcr.v1.Summary
+	(VerdictKind)(0),                    // 103: bcr.v1.VerdictKind
+	(VerdictReason)(0),                  // 104: bcr.v1.VerdictReason
+	(*VerdictPart)(nil),                 // 105: bcr.v1.VerdictPart
+	(*Replica)(nil),                     // 106: bcr.v1.Replica
+	(*Cursor)(nil),                      // 107: bcr.v1.Cursor
+	(*Decision)(nil),                    // 108: bcr.v1.Decision
+	(*GetHealthRequest)(nil),            // 109: bcr.v1.GetHealthRequest
+	(*ReportReadinessRequest)(nil),      // 110: bcr.v1.ReportReadinessRequest
+	(*GetHealthResponse)(nil),           // 111: bcr.v1.GetHealthResponse
+	(*ReportReadinessResponse)(nil),     // 112: bcr.v1.ReportReadinessResponse
 }
 var file_bcr_v1_registry_proto_depIdxs = []int32{
 	6,   // 0: bcr.v1.MultiplexResponse.results:type_name -> bcr.v1.CallResult
-	78,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
-	79,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
-	80,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
-	81,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
-	80,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
-	82,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
-	83,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
-	84,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	84,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
-	84,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
-	85,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
+	80,  // 1: bcr.v1.CallResult.error:type_name -> bcr.v1.ErrorReport
+	81,  // 2: bcr.v1.SubmitClaimRequest.claim:type_name -> bcr.v1.Claim
+	82,  // 3: bcr.v1.RefuteRequest.proof:type_name -> bcr.v1.EventProof
+	83,  // 4: bcr.v1.RefuteResponse.settlement:type_name -> bcr.v1.Settlement
+	82,  // 5: bcr.v1.SubmitEvidenceRequest.proof:type_name -> bcr.v1.EventProof
+	84,  // 6: bcr.v1.SubmitTransferRequest.transfer:type_name -> bcr.v1.Transfer
+	85,  // 7: bcr.v1.ReportSweepRequest.watermark:type_name -> bcr.v1.Watermark
+	86,  // 8: bcr.v1.SubmitCheckpointRequest.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	86,  // 9: bcr.v1.SubmitConflictRequest.first:type_name -> bcr.v1.SignedCheckpoint
+	86,  // 10: bcr.v1.SubmitConflictRequest.second:type_name -> bcr.v1.SignedCheckpoint
+	87,  // 11: bcr.v1.SubmitRotationRequest.rotation:type_name -> bcr.v1.Rotation
 	3,   // 12: bcr.v1.GetRegistryRequest.consistency:type_name -> bcr.v1.Consistency
-	86,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
-	87,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
-	88,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
+	88,  // 13: bcr.v1.GetRegistryResponse.source:type_name -> bcr.v1.SourceDescriptor
+	89,  // 14: bcr.v1.GetRegistryResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	90,  // 15: bcr.v1.GetRegistryResponse.limits:type_name -> bcr.v1.Limits
 	24,  // 16: bcr.v1.GetRegistryResponse.designated_watchers:type_name -> bcr.v1.WatcherProgress
-	89,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	91,  // 17: bcr.v1.GetRegistryResponse.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
 	3,   // 18: bcr.v1.ListSeriesRequest.consistency:type_name -> bcr.v1.Consistency
-	90,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
-	87,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
+	92,  // 19: bcr.v1.ListSeriesResponse.series:type_name -> bcr.v1.Series
+	89,  // 20: bcr.v1.ListSeriesResponse.checkpoint:type_name -> bcr.v1.Checkpoint
 	28,  // 21: bcr.v1.ListSeriesResponse.unfreezes:type_name -> bcr.v1.UnfreezeRecord
-	91,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
+	93,  // 22: bcr.v1.UnfreezeRecord.attestors:type_name -> bcr.v1.AttestorSet
 	3,   // 23: bcr.v1.GetCheckpointRequest.consistency:type_name -> bcr.v1.Consistency
-	84,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	85,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
+	86,  // 24: bcr.v1.GetCheckpointResponse.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	87,  // 25: bcr.v1.GetCheckpointResponse.rotations:type_name -> bcr.v1.Rotation
 	3,   // 26: bcr.v1.GetClaimRequest.consistency:type_name -> bcr.v1.Consistency
-	92,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
+	94,  // 27: bcr.v1.GetClaimResponse.claim:type_name -> bcr.v1.SealedClaim
 	3,   // 28: bcr.v1.ListClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	93,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
-	92,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
+	95,  // 29: bcr.v1.ListClaimsRequest.status:type_name -> bcr.v1.ClaimStatus
+	94,  // 30: bcr.v1.ListClaimsResponse.claims:type_name -> bcr.v1.SealedClaim
 	3,   // 31: bcr.v1.ListMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	94,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
+	96,  // 32: bcr.v1.ListMembersResponse.members:type_name -> bcr.v1.Event
 	3,   // 33: bcr.v1.StreamMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	94,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
+	96,  // 34: bcr.v1.StreamMembersResponse.members:type_name -> bcr.v1.Event
 	3,   // 35: bcr.v1.GetBodyRequest.consistency:type_name -> bcr.v1.Consistency
 	3,   // 36: bcr.v1.GetAbsenceProofRequest.consistency:type_name -> bcr.v1.Consistency
-	95,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
-	94,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
+	97,  // 37: bcr.v1.GetAbsenceProofRequest.position:type_name -> bcr.v1.Position
+	96,  // 38: bcr.v1.MemberProof.member:type_name -> bcr.v1.Event
 	44,  // 39: bcr.v1.AbsenceProof.predecessor:type_name -> bcr.v1.MemberProof
 	44,  // 40: bcr.v1.AbsenceProof.successor:type_name -> bcr.v1.MemberProof
 	45,  // 41: bcr.v1.GetAbsenceProofResponse.proof:type_name -> bcr.v1.AbsenceProof
 	3,   // 42: bcr.v1.GetBalanceRequest.consistency:type_name -> bcr.v1.Consistency
 	3,   // 43: bcr.v1.GetSupplyRequest.consistency:type_name -> bcr.v1.Consistency
 	3,   // 44: bcr.v1.GetVerdictRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
-	97,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
+	98,  // 45: bcr.v1.GetVerdictRequest.policy:type_name -> bcr.v1.Policy
+	99,  // 46: bcr.v1.GetVerdictResponse.verdict:type_name -> bcr.v1.Verdict
 	3,   // 47: bcr.v1.BatchGetVerdictsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	97,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
-	97,  // 50: bcr.v1.BatchGetVerdictsResponse.outlines:type_name -> bcr.v1.Verdict
+	98,  // 48: bcr.v1.BatchGetVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	99,  // 49: bcr.v1.BatchGetVerdictsResponse.verdicts:type_name -> bcr.v1.Verdict
+	99,  // 50: bcr.v1.BatchGetVerdictsResponse.outlines:type_name -> bcr.v1.Verdict
 	3,   // 51: bcr.v1.ListVerdictClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 52: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
+	98,  // 52: bcr.v1.ListVerdictClaimsRequest.policy:type_name -> bcr.v1.Policy
 	3,   // 53: bcr.v1.GetGapsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 54: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
-	98,  // 55: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
-	95,  // 56: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
+	98,  // 54: bcr.v1.GetGapsRequest.policy:type_name -> bcr.v1.Policy
+	100, // 55: bcr.v1.GetGapsResponse.ranges:type_name -> bcr.v1.HeightRange
+	97,  // 56: bcr.v1.GetGapsResponse.proven_positions:type_name -> bcr.v1.Position
 	3,   // 57: bcr.v1.PlanClaimsRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 58: bcr.v1.PlanClaimsRequest.policy:type_name -> bcr.v1.Policy
+	98,  // 58: bcr.v1.PlanClaimsRequest.policy:type_name -> bcr.v1.Policy
 	0,   // 59: bcr.v1.PlanClaimsRequest.renewal:type_name -> bcr.v1.Renewal
-	88,  // 60: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
+	90,  // 60: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
 	60,  // 61: bcr.v1.PlanClaimsResponse.ranges:type_name -> bcr.v1.PlannedRange
 	61,  // 62: bcr.v1.PlanClaimsResponse.context:type_name -> bcr.v1.SigningContext
 	3,   // 63: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	99,  // 64: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
+	101, // 64: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
 	3,   // 65: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	96,  // 66: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	94,  // 67: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	98,  // 66: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	96,  // 67: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
 	1,   // 68: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
 	66,  // 69: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	98,  // 70: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	96,  // 71: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	100, // 72: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	101, // 73: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	94,  // 74: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	102, // 75: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
-	69,  // 76: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	2,   // 77: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	103, // 78: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	103, // 79: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	104, // 80: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	105, // 81: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	76,  // 82: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	7,   // 83: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	9,   // 84: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	11,  // 85: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	13,  // 86: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	15,  // 87: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	17,  // 88: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	19,  // 89: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	21,  // 90: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	23,  // 91: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	26,  // 92: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	29,  // 93: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	31,  // 94: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	33,  // 95: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	35,  // 96: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	37,  // 97: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	39,  // 98: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	41,  // 99: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	43,  // 100: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	47,  // 101: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	49,  // 102: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	51,  // 103: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	53,  // 104: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	55,  // 105: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	57,  // 106: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	59,  // 107: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
-	63,  // 108: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
-	65,  // 109: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	71,  // 110: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	106, // 111: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	107, // 112: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	4,   // 113: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	73,  // 114: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	68,  // 115: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	75,  // 116: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	8,   // 117: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	10,  // 118: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	12,  // 119: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	14,  // 120: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	16,  // 121: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	18,  // 122: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	20,  // 123: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	22,  // 124: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	25,  // 125: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	27,  // 126: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	30,  // 127: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	32,  // 128: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	34,  // 129: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	36,  // 130: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	38,  // 131: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	40,  // 132: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	42,  // 133: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	46,  // 134: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	48,  // 135: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	50,  // 136: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	52,  // 137: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	54,  // 138: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	56,  // 139: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	58,  // 140: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	62,  // 141: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
-	64,  // 142: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
-	67,  // 143: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	72,  // 144: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	108, // 145: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	109, // 146: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	5,   // 147: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	74,  // 148: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	70,  // 149: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	77,  // 150: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	117, // [117:151] is the sub-list for method output_type
-	83,  // [83:117] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	100, // 70: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	3,   // 71: bcr.v1.GetSummariesRequest.consistency:type_name -> bcr.v1.Consistency
+	98,  // 72: bcr.v1.GetSummariesRequest.policy:type_name -> bcr.v1.Policy
+	102, // 73: bcr.v1.GetSummariesResponse.summaries:type_name -> bcr.v1.Summary
+	98,  // 74: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	103, // 75: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	104, // 76: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	96,  // 77: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	105, // 78: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
+	71,  // 79: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	2,   // 80: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	106, // 81: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	106, // 82: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	107, // 83: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	108, // 84: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	78,  // 85: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	7,   // 86: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	9,   // 87: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	11,  // 88: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	13,  // 89: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	15,  // 90: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	17,  // 91: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	19,  // 92: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	21,  // 93: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	23,  // 94: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	26,  // 95: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	29,  // 96: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	31,  // 97: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	33,  // 98: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	35,  // 99: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	37,  // 100: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	39,  // 101: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	41,  // 102: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	43,  // 103: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	47,  // 104: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	49,  // 105: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	51,  // 106: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	53,  // 107: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	55,  // 108: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	57,  // 109: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	59,  // 110: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
+	63,  // 111: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
+	65,  // 112: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	68,  // 113: bcr.v1.RegistryService.GetSummaries:input_type -> bcr.v1.GetSummariesRequest
+	73,  // 114: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	109, // 115: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	110, // 116: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	4,   // 117: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	75,  // 118: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	70,  // 119: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	77,  // 120: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	8,   // 121: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	10,  // 122: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	12,  // 123: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	14,  // 124: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	16,  // 125: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	18,  // 126: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	20,  // 127: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	22,  // 128: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	25,  // 129: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	27,  // 130: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	30,  // 131: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	32,  // 132: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	34,  // 133: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	36,  // 134: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	38,  // 135: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	40,  // 136: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	42,  // 137: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	46,  // 138: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	48,  // 139: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	50,  // 140: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	52,  // 141: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	54,  // 142: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	56,  // 143: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	58,  // 144: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	62,  // 145: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
+	64,  // 146: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
+	67,  // 147: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	69,  // 148: bcr.v1.RegistryService.GetSummaries:output_type -> bcr.v1.GetSummariesResponse
+	74,  // 149: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	111, // 150: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	112, // 151: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	5,   // 152: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	76,  // 153: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	72,  // 154: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	79,  // 155: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	121, // [121:156] is the sub-list for method output_type
+	86,  // [86:121] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
@@ -6159,6 +6288,7 @@ func file_bcr_v1_registry_proto_init() {
 	file_bcr_v1_errors_proto_init()
 	file_bcr_v1_health_proto_init()
 	file_bcr_v1_series_proto_init()
+	file_bcr_v1_summary_proto_init()
 	file_bcr_v1_types_proto_init()
 	file_bcr_v1_verdict_proto_init()
 	file_bcr_v1_registry_proto_msgTypes[0].OneofWrappers = []any{
@@ -6177,7 +6307,7 @@ func file_bcr_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_v1_registry_proto_rawDesc), len(file_bcr_v1_registry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -93,16 +93,72 @@ func (x *Proposal) GetNowTimestamp() uint64 {
 	return 0
 }
 
+// SummaryProposal is a Proposal of one summary.
+type SummaryProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policy        *v1.Policy             `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Summary       *v1.Summary            `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummaryProposal) Reset() {
+	*x = SummaryProposal{}
+	mi := &file_bcr_internal_certify_v1_proposal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummaryProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummaryProposal) ProtoMessage() {}
+
+func (x *SummaryProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_certify_v1_proposal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummaryProposal.ProtoReflect.Descriptor instead.
+func (*SummaryProposal) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_certify_v1_proposal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SummaryProposal) GetPolicy() *v1.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *SummaryProposal) GetSummary() *v1.Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 var File_bcr_internal_certify_v1_proposal_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_certify_v1_proposal_proto_rawDesc = "" +
 	"\n" +
-	"&bcr/internal/certify/v1/proposal.proto\x12\x17bcr.internal.certify.v1\x1a\x14bcr/v1/verdict.proto\"\x99\x01\n" +
+	"&bcr/internal/certify/v1/proposal.proto\x12\x17bcr.internal.certify.v1\x1a\x14bcr/v1/summary.proto\x1a\x14bcr/v1/verdict.proto\"\x99\x01\n" +
 	"\bProposal\x12&\n" +
 	"\x06policy\x18\x01 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fpacked_verdicts\x18\x05 \x01(\fR\x0epackedVerdicts\x12\x17\n" +
 	"\ais_book\x18\x03 \x01(\bR\x06isBook\x12#\n" +
-	"\rnow_timestamp\x18\x04 \x01(\x04R\fnowTimestampB>Z<github.com/wuyan-lending/bcr/internal/node/certify/certifypbb\x06proto3"
+	"\rnow_timestamp\x18\x04 \x01(\x04R\fnowTimestamp\"d\n" +
+	"\x0fSummaryProposal\x12&\n" +
+	"\x06policy\x18\x01 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12)\n" +
+	"\asummary\x18\x02 \x01(\v2\x0f.bcr.v1.SummaryR\asummaryB>Z<github.com/wuyan-lending/bcr/internal/node/certify/certifypbb\x06proto3"
 
 var (
 	file_bcr_internal_certify_v1_proposal_proto_rawDescOnce sync.Once
@@ -116,18 +172,22 @@ func file_bcr_internal_certify_v1_proposal_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_certify_v1_proposal_proto_rawDescData
 }
 
-var file_bcr_internal_certify_v1_proposal_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_bcr_internal_certify_v1_proposal_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_bcr_internal_certify_v1_proposal_proto_goTypes = []any{
-	(*Proposal)(nil),  // 0: bcr.internal.certify.v1.Proposal
-	(*v1.Policy)(nil), // 1: bcr.v1.Policy
+	(*Proposal)(nil),        // 0: bcr.internal.certify.v1.Proposal
+	(*SummaryProposal)(nil), // 1: bcr.internal.certify.v1.SummaryProposal
+	(*v1.Policy)(nil),       // 2: bcr.v1.Policy
+	(*v1.Summary)(nil),      // 3: bcr.v1.Summary
 }
 var file_bcr_internal_certify_v1_proposal_proto_depIdxs = []int32{
-	1, // 0: bcr.internal.certify.v1.Proposal.policy:type_name -> bcr.v1.Policy
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: bcr.internal.certify.v1.Proposal.policy:type_name -> bcr.v1.Policy
+	2, // 1: bcr.internal.certify.v1.SummaryProposal.policy:type_name -> bcr.v1.Policy
+	3, // 2: bcr.internal.certify.v1.SummaryProposal.summary:type_name -> bcr.v1.Summary
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_certify_v1_proposal_proto_init() }
@@ -141,7 +201,7 @@ func file_bcr_internal_certify_v1_proposal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_certify_v1_proposal_proto_rawDesc), len(file_bcr_internal_certify_v1_proposal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

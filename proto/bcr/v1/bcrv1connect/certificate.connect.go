@@ -36,6 +36,9 @@ const (
 	// CertificateServiceCertifyVerdictProcedure is the fully-qualified name of the CertificateService's
 	// CertifyVerdict RPC.
 	CertificateServiceCertifyVerdictProcedure = "/bcr.v1.CertificateService/CertifyVerdict"
+	// CertificateServiceCertifySummaryProcedure is the fully-qualified name of the CertificateService's
+	// CertifySummary RPC.
+	CertificateServiceCertifySummaryProcedure = "/bcr.v1.CertificateService/CertifySummary"
 	// CertificateServiceCertifyBookProcedure is the fully-qualified name of the CertificateService's
 	// CertifyBook RPC.
 	CertificateServiceCertifyBookProcedure = "/bcr.v1.CertificateService/CertifyBook"
@@ -47,6 +50,7 @@ const (
 // CertificateServiceClient is a client for the bcr.v1.CertificateService service.
 type CertificateServiceClient interface {
 	CertifyVerdict(context.Context, *v1.CertifyVerdictRequest) (*v1.CertifyVerdictResponse, error)
+	CertifySummary(context.Context, *v1.CertifySummaryRequest) (*v1.CertifySummaryResponse, error)
 	// Certifies up to 10,000 wallets under one Merkle root.
 	CertifyBook(context.Context, *v1.CertifyBookRequest) (*v1.CertifyBookResponse, error)
 	// Certifies the tree whose leaves are the roots of up to 64 certified books.
@@ -71,6 +75,13 @@ func NewCertificateServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		certifySummary: connect.NewClient[v1.CertifySummaryRequest, v1.CertifySummaryResponse](
+			httpClient,
+			baseURL+CertificateServiceCertifySummaryProcedure,
+			connect.WithSchema(certificateServiceMethods.ByName("CertifySummary")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		certifyBook: connect.NewClient[v1.CertifyBookRequest, v1.CertifyBookResponse](
 			httpClient,
 			baseURL+CertificateServiceCertifyBookProcedure,
@@ -91,6 +102,7 @@ func NewCertificateServiceClient(httpClient connect.HTTPClient, baseURL string, 
 // certificateServiceClient implements CertificateServiceClient.
 type certificateServiceClient struct {
 	certifyVerdict *connect.Client[v1.CertifyVerdictRequest, v1.CertifyVerdictResponse]
+	certifySummary *connect.Client[v1.CertifySummaryRequest, v1.CertifySummaryResponse]
 	certifyBook    *connect.Client[v1.CertifyBookRequest, v1.CertifyBookResponse]
 	mergeBooks     *connect.Client[v1.MergeBooksRequest, v1.MergeBooksResponse]
 }
@@ -98,6 +110,15 @@ type certificateServiceClient struct {
 // CertifyVerdict calls bcr.v1.CertificateService.CertifyVerdict.
 func (c *certificateServiceClient) CertifyVerdict(ctx context.Context, req *v1.CertifyVerdictRequest) (*v1.CertifyVerdictResponse, error) {
 	response, err := c.certifyVerdict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CertifySummary calls bcr.v1.CertificateService.CertifySummary.
+func (c *certificateServiceClient) CertifySummary(ctx context.Context, req *v1.CertifySummaryRequest) (*v1.CertifySummaryResponse, error) {
+	response, err := c.certifySummary.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -125,6 +146,7 @@ func (c *certificateServiceClient) MergeBooks(ctx context.Context, req *v1.Merge
 // CertificateServiceHandler is an implementation of the bcr.v1.CertificateService service.
 type CertificateServiceHandler interface {
 	CertifyVerdict(context.Context, *v1.CertifyVerdictRequest) (*v1.CertifyVerdictResponse, error)
+	CertifySummary(context.Context, *v1.CertifySummaryRequest) (*v1.CertifySummaryResponse, error)
 	// Certifies up to 10,000 wallets under one Merkle root.
 	CertifyBook(context.Context, *v1.CertifyBookRequest) (*v1.CertifyBookResponse, error)
 	// Certifies the tree whose leaves are the roots of up to 64 certified books.
@@ -142,6 +164,13 @@ func NewCertificateServiceHandler(svc CertificateServiceHandler, opts ...connect
 		CertificateServiceCertifyVerdictProcedure,
 		svc.CertifyVerdict,
 		connect.WithSchema(certificateServiceMethods.ByName("CertifyVerdict")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	certificateServiceCertifySummaryHandler := connect.NewUnaryHandlerSimple(
+		CertificateServiceCertifySummaryProcedure,
+		svc.CertifySummary,
+		connect.WithSchema(certificateServiceMethods.ByName("CertifySummary")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -163,6 +192,8 @@ func NewCertificateServiceHandler(svc CertificateServiceHandler, opts ...connect
 		switch r.URL.Path {
 		case CertificateServiceCertifyVerdictProcedure:
 			certificateServiceCertifyVerdictHandler.ServeHTTP(w, r)
+		case CertificateServiceCertifySummaryProcedure:
+			certificateServiceCertifySummaryHandler.ServeHTTP(w, r)
 		case CertificateServiceCertifyBookProcedure:
 			certificateServiceCertifyBookHandler.ServeHTTP(w, r)
 		case CertificateServiceMergeBooksProcedure:
@@ -178,6 +209,10 @@ type UnimplementedCertificateServiceHandler struct{}
 
 func (UnimplementedCertificateServiceHandler) CertifyVerdict(context.Context, *v1.CertifyVerdictRequest) (*v1.CertifyVerdictResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.CertificateService.CertifyVerdict is not implemented"))
+}
+
+func (UnimplementedCertificateServiceHandler) CertifySummary(context.Context, *v1.CertifySummaryRequest) (*v1.CertifySummaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.CertificateService.CertifySummary is not implemented"))
 }
 
 func (UnimplementedCertificateServiceHandler) CertifyBook(context.Context, *v1.CertifyBookRequest) (*v1.CertifyBookResponse, error) {

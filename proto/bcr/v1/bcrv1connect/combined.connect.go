@@ -39,12 +39,23 @@ const (
 	// CombinedServiceBatchGetCombinedVerdictsProcedure is the fully-qualified name of the
 	// CombinedService's BatchGetCombinedVerdicts RPC.
 	CombinedServiceBatchGetCombinedVerdictsProcedure = "/bcr.v1.CombinedService/BatchGetCombinedVerdicts"
+	// CombinedServiceGetCombinedSummariesProcedure is the fully-qualified name of the CombinedService's
+	// GetCombinedSummaries RPC.
+	CombinedServiceGetCombinedSummariesProcedure = "/bcr.v1.CombinedService/GetCombinedSummaries"
+	// CombinedServiceStreamCombinedVerdictsProcedure is the fully-qualified name of the
+	// CombinedService's StreamCombinedVerdicts RPC.
+	CombinedServiceStreamCombinedVerdictsProcedure = "/bcr.v1.CombinedService/StreamCombinedVerdicts"
 )
 
 // CombinedServiceClient is a client for the bcr.v1.CombinedService service.
 type CombinedServiceClient interface {
 	GetCombinedVerdict(context.Context, *v1.GetCombinedVerdictRequest) (*v1.GetCombinedVerdictResponse, error)
 	BatchGetCombinedVerdicts(context.Context, *v1.BatchGetCombinedVerdictsRequest) (*v1.BatchGetCombinedVerdictsResponse, error)
+	// Unlike a verdict, it fails if any chain gives no summary.
+	GetCombinedSummaries(context.Context, *v1.GetCombinedSummariesRequest) (*v1.GetCombinedSummariesResponse, error)
+	// RegistryService.StreamVerdicts for the combined verdicts, with one cursor for each wallet. A chain that has confirmed nothing for
+	// 5 s is CHAIN_UNAVAILABLE, and the others' events still arrive. The deployment must have every required chain.
+	StreamCombinedVerdicts(context.Context, *v1.StreamCombinedVerdictsRequest) (*connect.ServerStreamForClient[v1.StreamCombinedVerdictsResponse], error)
 }
 
 // NewCombinedServiceClient constructs a client for the bcr.v1.CombinedService service. By default,
@@ -72,6 +83,19 @@ func NewCombinedServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getCombinedSummaries: connect.NewClient[v1.GetCombinedSummariesRequest, v1.GetCombinedSummariesResponse](
+			httpClient,
+			baseURL+CombinedServiceGetCombinedSummariesProcedure,
+			connect.WithSchema(combinedServiceMethods.ByName("GetCombinedSummaries")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		streamCombinedVerdicts: connect.NewClient[v1.StreamCombinedVerdictsRequest, v1.StreamCombinedVerdictsResponse](
+			httpClient,
+			baseURL+CombinedServiceStreamCombinedVerdictsProcedure,
+			connect.WithSchema(combinedServiceMethods.ByName("StreamCombinedVerdicts")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -79,6 +103,8 @@ func NewCombinedServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type combinedServiceClient struct {
 	getCombinedVerdict       *connect.Client[v1.GetCombinedVerdictRequest, v1.GetCombinedVerdictResponse]
 	batchGetCombinedVerdicts *connect.Client[v1.BatchGetCombinedVerdictsRequest, v1.BatchGetCombinedVerdictsResponse]
+	getCombinedSummaries     *connect.Client[v1.GetCombinedSummariesRequest, v1.GetCombinedSummariesResponse]
+	streamCombinedVerdicts   *connect.Client[v1.StreamCombinedVerdictsRequest, v1.StreamCombinedVerdictsResponse]
 }
 
 // GetCombinedVerdict calls bcr.v1.CombinedService.GetCombinedVerdict.
@@ -99,10 +125,29 @@ func (c *combinedServiceClient) BatchGetCombinedVerdicts(ctx context.Context, re
 	return nil, err
 }
 
+// GetCombinedSummaries calls bcr.v1.CombinedService.GetCombinedSummaries.
+func (c *combinedServiceClient) GetCombinedSummaries(ctx context.Context, req *v1.GetCombinedSummariesRequest) (*v1.GetCombinedSummariesResponse, error) {
+	response, err := c.getCombinedSummaries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StreamCombinedVerdicts calls bcr.v1.CombinedService.StreamCombinedVerdicts.
+func (c *combinedServiceClient) StreamCombinedVerdicts(ctx context.Context, req *v1.StreamCombinedVerdictsRequest) (*connect.ServerStreamForClient[v1.StreamCombinedVerdictsResponse], error) {
+	return c.streamCombinedVerdicts.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // CombinedServiceHandler is an implementation of the bcr.v1.CombinedService service.
 type CombinedServiceHandler interface {
 	GetCombinedVerdict(context.Context, *v1.GetCombinedVerdictRequest) (*v1.GetCombinedVerdictResponse, error)
 	BatchGetCombinedVerdicts(context.Context, *v1.BatchGetCombinedVerdictsRequest) (*v1.BatchGetCombinedVerdictsResponse, error)
+	// Unlike a verdict, it fails if any chain gives no summary.
+	GetCombinedSummaries(context.Context, *v1.GetCombinedSummariesRequest) (*v1.GetCombinedSummariesResponse, error)
+	// RegistryService.StreamVerdicts for the combined verdicts, with one cursor for each wallet. A chain that has confirmed nothing for
+	// 5 s is CHAIN_UNAVAILABLE, and the others' events still arrive. The deployment must have every required chain.
+	StreamCombinedVerdicts(context.Context, *v1.StreamCombinedVerdictsRequest, *connect.ServerStream[v1.StreamCombinedVerdictsResponse]) error
 }
 
 // NewCombinedServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -126,12 +171,29 @@ func NewCombinedServiceHandler(svc CombinedServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	combinedServiceGetCombinedSummariesHandler := connect.NewUnaryHandlerSimple(
+		CombinedServiceGetCombinedSummariesProcedure,
+		svc.GetCombinedSummaries,
+		connect.WithSchema(combinedServiceMethods.ByName("GetCombinedSummaries")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	combinedServiceStreamCombinedVerdictsHandler := connect.NewServerStreamHandlerSimple(
+		CombinedServiceStreamCombinedVerdictsProcedure,
+		svc.StreamCombinedVerdicts,
+		connect.WithSchema(combinedServiceMethods.ByName("StreamCombinedVerdicts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/bcr.v1.CombinedService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CombinedServiceGetCombinedVerdictProcedure:
 			combinedServiceGetCombinedVerdictHandler.ServeHTTP(w, r)
 		case CombinedServiceBatchGetCombinedVerdictsProcedure:
 			combinedServiceBatchGetCombinedVerdictsHandler.ServeHTTP(w, r)
+		case CombinedServiceGetCombinedSummariesProcedure:
+			combinedServiceGetCombinedSummariesHandler.ServeHTTP(w, r)
+		case CombinedServiceStreamCombinedVerdictsProcedure:
+			combinedServiceStreamCombinedVerdictsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +209,12 @@ func (UnimplementedCombinedServiceHandler) GetCombinedVerdict(context.Context, *
 
 func (UnimplementedCombinedServiceHandler) BatchGetCombinedVerdicts(context.Context, *v1.BatchGetCombinedVerdictsRequest) (*v1.BatchGetCombinedVerdictsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.CombinedService.BatchGetCombinedVerdicts is not implemented"))
+}
+
+func (UnimplementedCombinedServiceHandler) GetCombinedSummaries(context.Context, *v1.GetCombinedSummariesRequest) (*v1.GetCombinedSummariesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.CombinedService.GetCombinedSummaries is not implemented"))
+}
+
+func (UnimplementedCombinedServiceHandler) StreamCombinedVerdicts(context.Context, *v1.StreamCombinedVerdictsRequest, *connect.ServerStream[v1.StreamCombinedVerdictsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.CombinedService.StreamCombinedVerdicts is not implemented"))
 }

@@ -111,6 +111,9 @@ const (
 	// RegistryServiceGetHistoryProcedure is the fully-qualified name of the RegistryService's
 	// GetHistory RPC.
 	RegistryServiceGetHistoryProcedure = "/bcr.v1.RegistryService/GetHistory"
+	// RegistryServiceGetSummariesProcedure is the fully-qualified name of the RegistryService's
+	// GetSummaries RPC.
+	RegistryServiceGetSummariesProcedure = "/bcr.v1.RegistryService/GetSummaries"
 	// RegistryServiceGetReplicaStatusProcedure is the fully-qualified name of the RegistryService's
 	// GetReplicaStatus RPC.
 	RegistryServiceGetReplicaStatusProcedure = "/bcr.v1.RegistryService/GetReplicaStatus"
@@ -180,6 +183,8 @@ type RegistryServiceClient interface {
 	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
 	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
+	// Counts the events of GetHistory for up to 10,000 wallets. It is UNAVAILABLE if the replica cannot read one of those events.
+	GetSummaries(context.Context, *v1.GetSummariesRequest) (*v1.GetSummariesResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
 	// Reports every link from the chain to a verdict, as the answering replica sees it. It needs no quorum.
@@ -390,6 +395,13 @@ func NewRegistryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getSummaries: connect.NewClient[v1.GetSummariesRequest, v1.GetSummariesResponse](
+			httpClient,
+			baseURL+RegistryServiceGetSummariesProcedure,
+			connect.WithSchema(registryServiceMethods.ByName("GetSummaries")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getReplicaStatus: connect.NewClient[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse](
 			httpClient,
 			baseURL+RegistryServiceGetReplicaStatusProcedure,
@@ -467,6 +479,7 @@ type registryServiceClient struct {
 	planClaims          *connect.Client[v1.PlanClaimsRequest, v1.PlanClaimsResponse]
 	listRequiredMembers *connect.Client[v1.ListRequiredMembersRequest, v1.ListRequiredMembersResponse]
 	getHistory          *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	getSummaries        *connect.Client[v1.GetSummariesRequest, v1.GetSummariesResponse]
 	getReplicaStatus    *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
 	getHealth           *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
 	reportReadiness     *connect.Client[v1.ReportReadinessRequest, v1.ReportReadinessResponse]
@@ -715,6 +728,15 @@ func (c *registryServiceClient) GetHistory(ctx context.Context, req *v1.GetHisto
 	return nil, err
 }
 
+// GetSummaries calls bcr.v1.RegistryService.GetSummaries.
+func (c *registryServiceClient) GetSummaries(ctx context.Context, req *v1.GetSummariesRequest) (*v1.GetSummariesResponse, error) {
+	response, err := c.getSummaries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetReplicaStatus calls bcr.v1.RegistryService.GetReplicaStatus.
 func (c *registryServiceClient) GetReplicaStatus(ctx context.Context, req *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
 	response, err := c.getReplicaStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -808,6 +830,8 @@ type RegistryServiceHandler interface {
 	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
 	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
+	// Counts the events of GetHistory for up to 10,000 wallets. It is UNAVAILABLE if the replica cannot read one of those events.
+	GetSummaries(context.Context, *v1.GetSummariesRequest) (*v1.GetSummariesResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
 	// Reports every link from the chain to a verdict, as the answering replica sees it. It needs no quorum.
@@ -1014,6 +1038,13 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	registryServiceGetSummariesHandler := connect.NewUnaryHandlerSimple(
+		RegistryServiceGetSummariesProcedure,
+		svc.GetSummaries,
+		connect.WithSchema(registryServiceMethods.ByName("GetSummaries")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	registryServiceGetReplicaStatusHandler := connect.NewUnaryHandlerSimple(
 		RegistryServiceGetReplicaStatusProcedure,
 		svc.GetReplicaStatus,
@@ -1115,6 +1146,8 @@ func NewRegistryServiceHandler(svc RegistryServiceHandler, opts ...connect.Handl
 			registryServiceListRequiredMembersHandler.ServeHTTP(w, r)
 		case RegistryServiceGetHistoryProcedure:
 			registryServiceGetHistoryHandler.ServeHTTP(w, r)
+		case RegistryServiceGetSummariesProcedure:
+			registryServiceGetSummariesHandler.ServeHTTP(w, r)
 		case RegistryServiceGetReplicaStatusProcedure:
 			registryServiceGetReplicaStatusHandler.ServeHTTP(w, r)
 		case RegistryServiceGetHealthProcedure:
@@ -1244,6 +1277,10 @@ func (UnimplementedRegistryServiceHandler) ListRequiredMembers(context.Context, 
 
 func (UnimplementedRegistryServiceHandler) GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetHistory is not implemented"))
+}
+
+func (UnimplementedRegistryServiceHandler) GetSummaries(context.Context, *v1.GetSummariesRequest) (*v1.GetSummariesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bcr.v1.RegistryService.GetSummaries is not implemented"))
 }
 
 func (UnimplementedRegistryServiceHandler) GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {

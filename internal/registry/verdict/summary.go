@@ -1,0 +1,154 @@
+package verdict
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
+	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/ledger"
+	"github.com/wuyan-lending/bcr/policy"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
+)
+
+// heightTally is a bcrv1.EventTally with heights in place of timestamps.
+type heightTally struct{ count, uncountedCount, firstHeight, lastHeight uint64 }
+
+// heightTallies is indexed by bcrv1.EventKind.
+type heightTallies [bcrv1.EventKind_EVENT_KIND_OTHER + 1]heightTally
+
+// summarizer is an evaluation that summarizes one wallet after another.
+type summarizer struct {
+	*evaluation
+	// times is nil until a summary needs a timestamp. It then includes headHeight.
+	times      BlockTimes
+	headHeight uint64
+}
+
+// Summarize returns the summaries of wallets, in the same order. The lag of the head is measured back from now. It fails if it lacks
+// the members of a claim or a header, so a count is never too small for that.
+func (e *Evaluator) Summarize(ctx context.Context, view *registry.View, required *Policy, now time.Time, wallets ...common.Address) ([]*bcrv1.Summary, error) {
+	run, err := e.beginEvaluation(ctx, view, required)
+	if err != nil {
+		return nil, err
+	}
+	defer run.releaseResources()
+	run.head = e.heads.findRequiredHead(view, required, now)
+	s, summaries := summarizer{evaluation: run}, make([]*bcrv1.Summary, len(wallets))
+	for i, wallet := range wallets {
+		if i%prefetchedWalletCount == 0 && len(wallets) > 1 {
+			run.reader.PrefetchWallets(wallets[i:min(i+prefetchedWalletCount, len(wallets))])
+		}
+		if summaries[i], err = s.summarizeWallet(ctx, wallet); err != nil {
+			return nil, err
+		}
+	}
+	return summaries, nil
+}
+
+func (s *summarizer) summarizeWallet(ctx context.Context, wallet common.Address) (*bcrv1.Summary, error) {
+	err := s.recordWork(workPerYield / 16)
+	if s.reader.SelectWallet(wallet); err == nil {
+		err = s.loadSpans(wallet, registry.StageOpen)
+	}
+	if err != nil {
+		return nil, err
+	}
+	described := &bcrv1.Summary{Wallet: hexfield.FormatAddress(wallet), ChainId: s.view.Source().ChainID, FromHeight: s.policy.FirstHeight}
+	if err := s.describeCompleteness(ctx, described); err != nil {
+		return nil, err
+	}
+	tallies, err := s.tallyEvents(ctx, wallet)
+	for kind, tally := range tallies {
+		if err != nil || tally == (heightTally{}) {
+			continue
+		}
+		added := &bcrv1.EventTally{Kind: bcrv1.EventKind(kind), Count: tally.count, UncountedCount: tally.uncountedCount}
+		if described.Tallies = append(described.Tallies, added); tally.count == 0 {
+			continue
+		}
+		if added.FirstTimestamp, err = s.getTimestamp(ctx, tally.firstHeight); err == nil {
+			added.LastTimestamp, err = s.getTimestamp(ctx, tally.lastHeight)
+		}
+	}
+	return described, err
+}
+
+// describeCompleteness sets the fields that follow from the outcome that the selected wallet would have without an event.
+func (s *summarizer) describeCompleteness(ctx context.Context, described *bcrv1.Summary) error {
+	frontiers, _, err := s.searchCountedLayers()
+	if err != nil {
+		return err
+	}
+	decided, end := s.decideOutcome(&frontiers), frontiers[finalLayer]
+	described.Complete, described.Reason, described.Remedy = decided.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN, decided.reason, decided.remedy
+	if described.GetComplete() {
+		end = frontiers[s.policy.getEndLayer()]
+	}
+	if end.hasCoverage && !s.view.IsFrozen() {
+		described.ThroughHeight = min(end.nextHeight, s.getEndHeight()) - 1
+	}
+	switch headHeight, isAttested := getAttestedHeight(s.view); {
+	case described.GetComplete() && end.nextHeight <= s.getEndHeight():
+		described.Timestamp = end.lastTimestamp
+	case described.GetComplete():
+		described.Timestamp, err = s.getTimestamp(ctx, described.GetThroughHeight())
+	case isAttested && headHeight >= s.view.Source().FirstHeight:
+		described.Timestamp, err = s.getTimestamp(ctx, headHeight)
+	}
+	return err
+}
+
+// getEndHeight returns the height below which the policy's events count in a history or a summary.
+func (e *evaluation) getEndHeight() uint64 {
+	if e.policy.TargetTimestamp == 0 {
+		return e.policy.TargetHeight + 1
+	}
+	return ledger.MaxHeight + 1
+}
+
+func (s *summarizer) getTimestamp(ctx context.Context, height uint64) (_ uint64, err error) {
+	if s.times == nil || height > s.headHeight {
+		if s.times, err = s.loadBlockTimes(ctx, s.view, height); err != nil {
+			return 0, err
+		}
+		s.headHeight = height
+	}
+	return s.times.GetTimestamp(height)
+}
+
+// tallyEvents counts the proven events of wallet, which is selected, from the policy's first height.
+func (s *summarizer) tallyEvents(ctx context.Context, wallet common.Address) (tallies heightTallies, _ error) {
+	if mayMatch, err := s.reader.MayHaveEvent(s.query); !mayMatch {
+		return tallies, err
+	}
+	chain := policy.Chain(s.view.Source().ChainID)
+	remaining := claim.Range{From: claim.Bound{Height: s.policy.FirstHeight}, End: claim.Bound{Height: s.getEndHeight()}}
+	for {
+		events, err := s.proven.ListEvents(s.view, s.newProvenQuery(ctx, wallet, s.policy.Filter, countBatchSize, remaining))
+		for i := range events {
+			kind, mark := chain.ClassifyEvent(&events[i])
+			tallies[kind].addEvent(events[i].Height, policy.IsCounted(mark))
+		}
+		if len(events) < countBatchSize {
+			return tallies, err
+		}
+		last := &events[len(events)-1]
+		remaining.From = claim.Bound{Height: last.Height, LogIndex: last.LogIndex + 1}
+	}
+}
+
+// addEvent adds an event that does not precede the earlier ones.
+func (t *heightTally) addEvent(height uint64, isCounted bool) {
+	if !isCounted {
+		t.uncountedCount++
+		return
+	}
+	if t.count++; t.count == 1 {
+		t.firstHeight = height
+	}
+	t.lastHeight = height
+}
