@@ -51,6 +51,9 @@ func printReport(output io.Writer, report *harness.Report) {
 	printLatency(output, "no-quorum refusal", report.NoQuorumRefusalLatency)
 	printLatency(output, "no-quorum wait", report.NoQuorumWait)
 	printLatency(output, "overload refusal", report.OverloadRefusalLatency)
+	if report.MaxReplicaDiskBytes > 0 {
+		fmt.Fprintf(output, "disk\tat most %d MB on a replica, and %.0f claims a second by quarter\n", report.MaxReplicaDiskBytes/1e6, report.SealedPerSecondByQuarter)
+	}
 	if surge := report.Surge; surge != nil {
 		fmt.Fprintf(output, "surge\t%.0f claims sent and %.0f sealed a second, clock at %.1f%%, %d failed verdict attempts, recovered after %.0f ms\n",
 			surge.SentPerSecond, surge.SealedPerSecond, 100*surge.ClockRate, surge.FailedVerdictCount, surge.RecoveryMs)

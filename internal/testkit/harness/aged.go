@@ -37,6 +37,9 @@ const (
 func (h *Harness) installAgedCluster(ctx context.Context, config *workload.Workload, clusterConfig devnet.Config, seed uint64) (*bcrv1.Cursor, error) {
 	template := filepath.Join(cmp.Or(h.options.AgedDirectory, h.directory), fmt.Sprintf("claims-%d-replicas-%d-threshold-%d-keepers-%d",
 		config.RetainedClaimCount, config.ReplicaCount, config.SweepThreshold, config.KeeperCount))
+	if config.EvictsRetained {
+		template += "-evicted"
+	}
 	cursor := new(bcrv1.Cursor)
 	err := statefile.Load(filepath.Join(template, templateCursor), cursor)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -94,7 +97,7 @@ func describeRegistry(ctx context.Context, sourceURL, fundedKeyPath string, aged
 }
 
 func (h *Harness) buildAgedState(ctx context.Context, template, sourceDirectory string, config *workload.Workload, aged aging.Config, seed uint64) (*bcrv1.Cursor, error) {
-	aged.Directory, aged.ClaimCount = filepath.Join(template, templateState), config.RetainedClaimCount
+	aged.Directory, aged.ClaimCount, aged.EvictsPositions = filepath.Join(template, templateState), config.RetainedClaimCount, config.EvictsRetained
 	err := h.scanChain(ctx, sourceDirectory, config, aged.Checkpoint.Height, seed)
 	if err == nil {
 		aged.DrawClaim, err = h.corpus.NewRetainedClaimDrawer(config)

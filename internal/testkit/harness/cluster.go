@@ -98,8 +98,8 @@ func (c *cluster) attachRunningCluster(running RunningCluster, config *workload.
 	if config.Faults != nil || config.WatcherFaults.CountWatchers() > 0 || config.CoresPerReplica > 0 {
 		return errors.New("a workload for a running cluster cannot have faults, watcher_faults or cores_per_replica")
 	}
-	if config.Hostile != (workload.HostileClients{}) || config.MemoryLimitBytes > 0 {
-		return errors.New("a workload for a running cluster cannot have hostile or memory_limit_bytes")
+	if config.Hostile != (workload.HostileClients{}) || config.MemoryLimitBytes > 0 || config.DiskLimitBytes > 0 {
+		return errors.New("a workload for a running cluster cannot have hostile, memory_limit_bytes or disk_limit_bytes")
 	}
 	if config.RefuterCount > 0 && running.SourceURL == "" {
 		return errors.New("a workload with refuters needs the URL of the source")
@@ -150,6 +150,12 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 			target.cores.EditCommand(name, command)
 			limitMemory(command, config.MemoryLimitBytes)
 		},
+	}
+	if config.DiskLimitBytes > 0 {
+		if h.options.ArchiveURL == "" {
+			return errors.New("disk_limit_bytes needs --archive")
+		}
+		clusterConfig.NodeArgs = append([]string{fmt.Sprint("--pack-cache-bytes=", config.DiskLimitBytes/8)}, clusterConfig.NodeArgs...)
 	}
 	if err := h.configureHosts(target, config, &clusterConfig); err != nil {
 		return err

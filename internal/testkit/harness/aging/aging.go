@@ -50,8 +50,12 @@ type Config struct {
 	// Account bonds every claim, and gets every bond back.
 	Account    common.Address
 	ClaimCount int
+	// EvictsPositions gives the state of a registry that has evicted the positions of every claim.
+	EvictsPositions bool
 	// DrawClaim returns a claim without its source id, authorization and members root. It is called concurrently.
 	DrawClaim func(*rand.Rand) claim.Claim
+
+	archiveIndex registry.CommitIndex
 }
 
 // BuildState writes a state from which a new cluster can start, as from a restored one. It returns the cursor of the first
@@ -65,6 +69,12 @@ func BuildState(ctx context.Context, config Config) (next *bcrv1.Cursor, err err
 	if err := applyEntries(store, []statemachine.Entry{{Command: registry.EncodeCheckpoint(config.Checkpoint, nil)}}); err != nil {
 		return nil, err
 	}
+	if config.EvictsPositions {
+		if err := applyEntries(store, []statemachine.Entry{{Command: registry.EncodeSetArchive("file:///", true)}}); err != nil {
+			return nil, err
+		}
+		config.archiveIndex = store.GetApplied().Index
+	}
 	if err := config.sealClaims(ctx, store); err != nil {
 		return nil, err
 	}
@@ -72,6 +82,9 @@ func BuildState(ctx context.Context, config Config) (next *bcrv1.Cursor, err err
 		if err := applyEntries(store, config.appendTick(nil, store.GetApplied().Index)); err != nil {
 			return nil, err
 		}
+	}
+	if err := store.Sync(); err != nil {
+		return nil, err
 	}
 	return &bcrv1.Cursor{RegistryEpoch: agingEpoch + 1, CommitIndex: uint64(store.GetApplied().Index + 1)}, store.BeginEpoch(agingEpoch+1, false)
 }
@@ -149,6 +162,9 @@ func (c *Config) appendTick(entries []statemachine.Entry, sweptIndex registry.Co
 	for _, watcher := range c.Genesis.Sweep.Watchers {
 		watermark := &claim.Watermark{Watcher: watcher, RegistryID: c.Genesis.RegistryID, RegistryEpoch: agingEpoch, CommitIndex: uint64(sweptIndex)}
 		entries = append(entries, statemachine.Entry{Command: registry.EncodeWatermark(watermark)})
+	}
+	if c.EvictsPositions {
+		entries = append(entries, statemachine.Entry{Command: registry.EncodeVerifiedPacks(c.archiveIndex, 0)})
 	}
 	return append(entries, statemachine.Entry{Tick: &statemachine.Tick{CreditMs: c.Genesis.Limits.MaxWindowMs}})
 }

@@ -39,6 +39,8 @@ type Workload struct {
 	// RetainedClaimCount final claims of the workload's mix are in the registry before the run. Their positions and small
 	// bodies are random bytes, and large bodies are omitted.
 	RetainedClaimCount int `json:"retained_claims"`
+	// EvictsRetained leaves out their positions, as an archive with eviction would.
+	EvictsRetained bool `json:"evict_retained"`
 
 	// BookClaimCount, unless it is 0, makes this a workload of package fullbook: exactly that many claims, each from its own
 	// account. Duration is then the timeout of the load, Rate an upper bound, and BorrowerCount is for each generator. Of the
@@ -108,6 +110,9 @@ type Workload struct {
 	Hostile            HostileClients `json:"hostile"`
 	// MemoryLimitBytes, unless it is 0, is a hard limit on the writable memory of each process of the cluster.
 	MemoryLimitBytes int `json:"memory_limit_bytes"`
+	// DiskLimitBytes, unless it is 0, fails the run if a replica's data exceeds it. It needs an archive, gives the replicas an eighth of
+	// it as their pack cache, and makes the claim reads include the positions.
+	DiskLimitBytes int `json:"disk_limit_bytes"`
 	// VerdictBenchmark is the length of a closed-loop phase of verdict reads after all claims have settled.
 	VerdictBenchmark Duration `json:"verdict_benchmark"`
 	// AuditClaimCount bounds the claims that are read back from every replica at the end.
@@ -242,6 +247,7 @@ func (w *Workload) Validate() error {
 		checkRange("hostile.wide_false_claims", w.Hostile.WideFalseClaimCount, 0, maxCount),
 		checkRange("hostile.self_refutation_rate", w.Hostile.SelfRefutationRate, 0, maxRate),
 		checkRange("memory_limit_bytes", w.MemoryLimitBytes, 0, math.MaxInt),
+		checkRange("disk_limit_bytes", w.DiskLimitBytes, 0, math.MaxInt),
 		checkRange("verdict_benchmark", w.VerdictBenchmark.Duration, 0, 10*time.Minute),
 		checkRange("audit_claims", w.AuditClaimCount, 1, MaxClaimCount),
 		checkRange("the smallest of watcher_faults",
