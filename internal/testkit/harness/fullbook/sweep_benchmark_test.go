@@ -33,12 +33,12 @@ const (
 	replayBatchInterval, replayMessageInterval = 10 * time.Millisecond, 100 * time.Millisecond
 	replayMessageRecords                       = 2048
 	// A false claim is announced as refuted replayRefutationBatches after its seal.
-	replayRefutationBatches = 10
+	replayRefutationBatches = 20
 )
 
 type replayBatch struct {
-	records        []byte
-	falseSequences []uint64
+	records, omissions []byte
+	falseSequences     []uint64
 }
 
 // replayRegistry serves a book's claims, repeated, at a fixed rate. It assigns none, so each watcher is a backup for all.
@@ -78,7 +78,9 @@ func (r *replayRegistry) FollowSweep(ctx context.Context, request *bcrv1.StreamS
 				records = append(records, r.batches[next].records)
 			}
 			if next >= replayRefutationBatches {
-				response.RefutedSequences = append(response.RefutedSequences, r.batches[next-replayRefutationBatches].falseSequences...)
+				refuted := &r.batches[next-replayRefutationBatches]
+				response.RefutedSequences = append(response.RefutedSequences, refuted.falseSequences...)
+				response.StoredOmissions = append(response.StoredOmissions, refuted.omissions...)
 			}
 		}
 		response.Records = bytes.Join(records, nil)
@@ -116,6 +118,8 @@ func newReplayRegistry(b *testing.B, book *Book, checkpoint *ledger.Checkpoint, 
 			}
 			if planned.IsFalse {
 				batch.falseSequences = append(batch.falseSequences, sequence)
+				omission := claim.StoredOmission{Sequence: sequence, Position: ledger.Position{Height: uint64(planned.OmittedHeight)}}
+				batch.omissions = claim.AppendStoredOmissions(batch.omissions, []claim.StoredOmission{omission})
 			}
 		}
 		batch.records = claim.AppendSweepRecords(nil, records)
