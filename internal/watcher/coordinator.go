@@ -127,7 +127,7 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 	for _, sequence := range message.GetRefutedSequences() {
 		if refutation := c.refutations[sequence]; refutation != nil {
 			c.removeTask(refutation)
-			c.scheduleEvidence(refutation.claims[0], statusRefuted)
+			c.scheduleEvidence(&refutation.claims[0], statusRefuted)
 		}
 	}
 	for _, count := range message.tasks {
@@ -164,7 +164,7 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	c.removeTask(completed)
 	c.deferred.includeRange(result.unread)
 	if isSettlement {
-		c.scheduleEvidence(completed.claims[0], result.status)
+		c.scheduleEvidence(&completed.claims[0], result.status)
 	}
 	for _, successor := range result.successors {
 		c.scheduleTask(successor)
@@ -208,13 +208,15 @@ func (c *coordinator) scheduleDisputes(disputes []sealedClaim, isSettledWork boo
 				c.scheduleTask(evidence)
 			}
 		case c.announced.isRefuted(disputed.Sequence):
-			c.scheduleEvidence(*disputed, statusRefuted)
+			c.scheduleEvidence(disputed, statusRefuted)
 		case disputed.isAssigned, c.sweeper.isSeries && c.sweeper.Key != nil: // Default verdicts wait for its series watermark.
 			c.scheduleRefutation(assignedRefutation, *disputed, time.Time{})
 		case designated != nil:
 			c.scheduleRefutation(assignedRefutation, *disputed, time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence)))
 		default:
-			backupClaims = append(backupClaims, *disputed)
+			if backupClaims = backupClaims[:len(backupClaims)+1]; len(backupClaims) <= i {
+				backupClaims[len(backupClaims)-1] = *disputed
+			}
 		}
 	}
 	for waitingClaims := range slices.Chunk(backupClaims, maxClaimsPerWait) {
@@ -237,7 +239,7 @@ func (c *coordinator) endBackupWaits() {
 		c.removeTask(ended)
 		for i := range ended.claims {
 			if disputed := &ended.claims[i]; c.announced.isRefuted(disputed.Sequence) {
-				c.scheduleEvidence(*disputed, statusRefuted)
+				c.scheduleEvidence(disputed, statusRefuted)
 			} else {
 				c.scheduleRefutation(backupRefutation, *disputed, time.Time{})
 			}
@@ -255,24 +257,26 @@ func (c *coordinator) endAnnouncedWait(waiting *task) (hasEnded bool) {
 	}
 	c.removeTask(waiting)
 	for i := range waiting.claims {
-		c.scheduleEvidence(waiting.claims[i], statusRefuted)
+		c.scheduleEvidence(&waiting.claims[i], statusRefuted)
 	}
 	return true
 }
 
 // scheduleEvidence schedules whatever work is left on a disputed claim that has been settled with status.
-func (c *coordinator) scheduleEvidence(disputed sealedClaim, status bcrv1.ClaimStatus) {
-	disputed.status = status
-	if evidence := c.newEvidenceTask(disputed); evidence != nil {
+// A worker may still be reading disputed.
+func (c *coordinator) scheduleEvidence(disputed *sealedClaim, status bcrv1.ClaimStatus) {
+	if !disputed.needsEvidenceAs(status) { // Most claims end here, so they are not copied, and their omissions are never indexed.
+		return
+	}
+	settled := *disputed
+	settled.status = status
+	if evidence := c.newEvidenceTask(settled); evidence != nil {
 		c.scheduleOrDefer(evidence)
 	}
 }
 
 // newEvidenceTask returns nil if disputed needs no evidence.
 func (c *coordinator) newEvidenceTask(disputed sealedClaim) *task {
-	if !disputed.needsEvidence() { // Most claims end here, so their omissions are never indexed.
-		return nil
-	}
 	switch c.announced.attachOmissions(&disputed); {
 	case !disputed.needsEvidence():
 		return nil

@@ -127,6 +127,11 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	defer checker.returnToPool()
 	checker.isMerged = batch.parts != nil
 	results := checker.checkClaims(ctx, batch.claims, comparisonWaitTimeout)
+	surplusCount := 0
+	for i := range results {
+		surplusCount += int(min(results[i].surplus, 1))
+	}
+	result.disputed = make([]sealedClaim, 0, surplusCount) // In a market crash, growing it would take a tenth of a backup's time.
 	for i := range results {
 		switch sealed, checked := &batch.claims[i], &results[i]; {
 		case checked.surplus > 0:

@@ -20,14 +20,16 @@ const maxRedundantEvidence = 4
 
 // needsEvidence reports whether a claim with a surplus may be left, once settled, with an unrecorded omission that
 // can change a verdict. A refutation records one omission.
-func (c *sealedClaim) needsEvidence() bool {
+func (c *sealedClaim) needsEvidence() bool { return c.needsEvidenceAs(c.status) }
+
+func (c *sealedClaim) needsEvidenceAs(status bcrv1.ClaimStatus) bool {
 	if c.isCounted && len(c.stored) > 0 && uint64(len(c.stored)) >= c.surplus {
 		return false
 	}
-	if c.status == statusRefuted {
+	if status == statusRefuted {
 		return c.surplus > 1 || !c.isCounted
 	}
-	return c.status != statusVoid
+	return status != statusVoid
 }
 
 // isCheckableLocally reports whether the indexes and c.stored can show that c needs no evidence. The feed has no members.
