@@ -32,14 +32,17 @@ var errClosed = apierror.New(apierror.Unavailable, "the index is closed")
 // It neither polls nor has a goroutine. A query that fails makes it list the directory again and retry, so it covers
 // a block as soon as Writer.Append has returned.
 type Reader struct {
-	directory   string
-	listingTime atomic.Pointer[time.Time]
+	directory       string
+	listingTime     atomic.Pointer[time.Time]
+	getSharedCounts func() *sharedCounts
 	// refreshMutex serializes changes of the fields below.
 	refreshMutex sync.Mutex
 	// mutex is held for reading throughout a query, so that no segment is unmapped under it.
-	mutex         sync.RWMutex
-	segments      []*search.Target
-	spans         []segmentSpan
+	mutex    sync.RWMutex
+	segments []*search.Target
+	spans    []segmentSpan
+	// generation counts the changes of segments.
+	generation    uint64
 	attestorEpoch uint64
 	suspension    suspension
 	// mappedCheckpoint was the content of checkpointName while segments were opened, or is nil.
@@ -51,7 +54,7 @@ type Reader struct {
 
 // NewReader returns a Reader that first lists directory at its first query. Queries fail while directory is missing.
 func NewReader(directory string) *Reader {
-	reader := &Reader{directory: directory}
+	reader := &Reader{directory: directory, getSharedCounts: sync.OnceValue(func() *sharedCounts { return new(sharedCounts) })}
 	reader.listingTime.Store(new(time.Time))
 	return reader
 }
@@ -146,7 +149,7 @@ func (r *Reader) replaceSegments(segments []*search.Target, checkpoint *ledger.C
 	}
 	r.mutex.Lock()
 	r.segments, r.spans, r.attestorEpoch, r.suspension, r.openErr = segments, joinSegments(segments), epoch, suspended, openErr
-	r.mappedCheckpoint = checkpoint
+	r.mappedCheckpoint, r.generation = checkpoint, r.generation+1
 	r.mutex.Unlock()
 	return closeUnusedSegments(previous, segments)
 }
@@ -189,19 +192,25 @@ func (r *Reader) describeSegments() (coverage Coverage) {
 	return coverage
 }
 
+// sharing is what a count may take from earlier ones. The zero value is nothing.
+type sharing struct {
+	maxVerificationAge time.Duration
+	sharesCounts       bool
+}
+
 type sharingKey struct{}
 
 // WithSharedVerification lets the counts of a local index under ctx rely on checksums that other such counts verified up
 // to maxAge ago, so they can miss more recent damage. It is never for a count that a watermark or a bond rests on. See
 // journal/watcher-cost.md for what it gains.
 func WithSharedVerification(ctx context.Context, maxAge time.Duration) context.Context {
-	return context.WithValue(ctx, sharingKey{}, search.Sharing{MaxVerificationAge: maxAge})
+	return context.WithValue(ctx, sharingKey{}, sharing{maxVerificationAge: maxAge})
 }
 
 // WithSharedCounts lets the counts of a local index under ctx reuse recent ones of equal scopes, which stay exact. It is for a
 // server that many watchers ask about the same claims, and only costs time if scopes do not repeat.
 func WithSharedCounts(ctx context.Context) context.Context {
-	return context.WithValue(ctx, sharingKey{}, search.Sharing{SharesCounts: true})
+	return context.WithValue(ctx, sharingKey{}, sharing{sharesCounts: true})
 }
 
 // CountEvents implements Index. It does not allocate for a filter that it has seen recently. All counts of one call have
@@ -214,12 +223,12 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	sharing, _ := ctx.Value(sharingKey{}).(search.Sharing)
-	r.countStages(scopes, results, sharing)
+	shared, _ := ctx.Value(sharingKey{}).(sharing)
+	r.countStages(scopes, results, shared)
 	if !isRefreshed && slices.ContainsFunc(results[:len(scopes)], func(result CountResult) bool { return result.Err != nil }) {
 		countedCheckpoint := r.mappedCheckpoint
 		if refreshErr = r.refreshDuringQuery(); !isSameCheckpoint(countedCheckpoint, r.mappedCheckpoint) {
-			r.countStages(scopes, results, sharing)
+			r.countStages(scopes, results, shared)
 		}
 	}
 	// Each failed scope is retried alone, so a corrupt page fails only the scopes that need it.
@@ -228,15 +237,19 @@ func (r *Reader) CountEvents(ctx context.Context, scopes []claim.Scope, results 
 			continue
 		}
 		if results[i].Err = refreshErr; refreshErr == nil {
-			r.countStage(scopes[i:i+1], results[i:], search.Sharing{})
+			r.countStage(scopes[i:i+1], results[i:], 0)
 		}
 	}
 }
 
-func (r *Reader) countStages(scopes []claim.Scope, results []CountResult, sharing search.Sharing) {
+func (r *Reader) countStages(scopes []claim.Scope, results []CountResult, shared sharing) {
+	if shared.sharesCounts {
+		r.countSharing(scopes, results)
+		return
+	}
 	for start := 0; start < len(scopes); {
 		end := start + search.ComputeStageLength(scopes[start:])
-		r.countStage(scopes[start:end], results[start:], sharing)
+		r.countStage(scopes[start:end], results[start:], shared.maxVerificationAge)
 		start = end
 	}
 }
@@ -248,21 +261,26 @@ func (r *Reader) refreshDuringQuery() error {
 	return r.refreshSegments()
 }
 
-func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, sharing search.Sharing) {
-	for i := range scopes {
-		results[i] = CountResult{AttestorEpoch: r.attestorEpoch, Checkpoint: r.mappedCheckpoint}
-		if err := r.checkCovered(&scopes[i]); err != nil {
-			results[i] = CountResult{Err: err}
-		}
+// startResult sets result to a count of 0, or to the reason why the segments cannot answer for scope.
+func (r *Reader) startResult(scope *claim.Scope, result *CountResult) {
+	*result = CountResult{AttestorEpoch: r.attestorEpoch, Checkpoint: r.mappedCheckpoint}
+	if err := r.checkCovered(scope); err != nil {
+		*result = CountResult{Err: err}
 	}
-	finder := search.TakeSearcher(sharing)
+}
+
+func (r *Reader) countStage(scopes []claim.Scope, results []CountResult, maxVerificationAge time.Duration) {
+	for i := range scopes {
+		r.startResult(&scopes[i], &results[i])
+	}
+	finder := search.TakeSearcher(maxVerificationAge)
 	defer finder.Release()
 	finder.AddCounts(scopes, results, r.segments...)
 }
 
 func (r *Reader) countScope(scope claim.Scope) (uint64, error) {
 	var results [1]CountResult
-	r.countStage([]claim.Scope{scope}, results[:], search.Sharing{})
+	r.countStage([]claim.Scope{scope}, results[:], 0)
 	return results[0].Count, results[0].Err
 }
 
@@ -335,7 +353,7 @@ func (r *Reader) GetMappedCheckpoint() *ledger.Checkpoint {
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	finder := search.TakeSearcher(search.Sharing{})
+	finder := search.TakeSearcher(0)
 	defer finder.Release()
 	if scope, err = r.narrowScope(scope, limit); err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"hash/crc32"
 	"os"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/internal/testkit/indextest"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -130,18 +128,14 @@ func TestReaderFollowsARebuildInANewAttestorEpoch(t *testing.T) {
 func TestSharedVerificationMissesOnlyDamageWithinItsMaxAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chain, directory := newRandomChain(7, indextest.DefaultShape), t.TempDir()
-		file, err := os.OpenFile(chain.writeSegments(t, directory, HeightRange{From: 1000, Through: 1199})[0], os.O_WRONLY, 0)
-		require.NoError(t, err)
-		defer file.Close()
+		path := chain.writeSegments(t, directory, sharedHeights)[0]
 		reader, scope := openTestReader(t, directory), chain.DrawNonEmptyScope(t, 1010, 1190)
 		countWithMaxAge := func(maxAge time.Duration) error {
 			_, err := CountScope(WithSharedVerification(t.Context(), maxAge), reader, scope)
 			return err
 		}
 		require.NoError(t, countWithMaxAge(time.Second))
-		dataSize := reader.segments[0].DataSize
-		_, err = file.WriteAt(make([]byte, crc32.Size*segment.CountPages(dataSize)), int64(dataSize))
-		require.NoError(t, err)
+		clearChecksums(t, reader, path)
 		time.Sleep(200 * time.Millisecond)
 		require.NoError(t, countWithMaxAge(300*time.Millisecond))
 		require.ErrorContains(t, countWithMaxAge(100*time.Millisecond), "does not match its checksum")

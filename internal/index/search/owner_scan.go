@@ -74,7 +74,7 @@ func (t *Target) scanOwners(filterHash common.Hash, plan *queryPlan) {
 		return
 	}
 	defer scan.mutex.Unlock()
-	search := TakeSearcher(Sharing{})
+	search := TakeSearcher(0)
 	defer search.Release()
 	for step := 0; step < maxStepCount && !scan.isEnded.Load() && scan.creditCount.Load() >= maxStageScopes; step++ {
 		scan.creditCount.Add(-maxStageScopes)

@@ -99,7 +99,7 @@ func (t *Target) getPlan(filter *claim.Filter) (*queryPlan, error) {
 	if plan, isCached := t.planCache.Get(filter.Hash()); isCached {
 		return plan, nil
 	}
-	search := TakeSearcher(Sharing{})
+	search := TakeSearcher(0)
 	defer search.Release()
 	search.beginSegment(t.Segment)
 	var keyIDs []uint64

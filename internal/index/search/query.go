@@ -37,7 +37,6 @@ type Target struct {
 	isLarge        bool
 	planCache      *cache.Cache[common.Hash, *queryPlan]
 	getOwnerFilter func() ownerFilter
-	sharedCounts   *cache.Cache[countKey, uint64]
 	// GetDigest is ComputeDigest, computed once.
 	GetDigest func() (common.Hash, error)
 }
@@ -45,7 +44,6 @@ type Target struct {
 // NewTarget returns a target with empty caches.
 func NewTarget(opened *segment.Segment) *Target {
 	target := &Target{Segment: opened, isLarge: opened.Summary.PostingCount > maxSmallPostings, planCache: cache.New[common.Hash, *queryPlan](planCacheBytes)}
-	target.sharedCounts = cache.New[countKey, uint64](maxSharedCounts)
 	target.getOwnerFilter = sync.OnceValue(target.buildOwnerFilter)
 	target.GetDigest = sync.OnceValues(opened.ComputeDigest)
 	return target
@@ -58,11 +56,10 @@ func NewTarget(opened *segment.Segment) *Target {
 // the next, and the misses of a step overlap.
 type Searcher struct {
 	segment.Reader
-	sharesCounts bool
-	candidates   candidateBatch
-	ranks        rankBatch
-	prefetches   prefetchQueue
-	queries      [maxStageScopes]query
+	candidates candidateBatch
+	ranks      rankBatch
+	prefetches prefetchQueue
+	queries    [maxStageScopes]query
 	// filters has the distinct filters of the queries, and plans their plans in the segment, or nil until one is needed.
 	filters    []*claim.Filter
 	plans      []*queryPlan
@@ -85,18 +82,10 @@ type query struct {
 
 var searcherPool = sync.Pool{New: func() any { return new(Searcher) }}
 
-// Sharing is what a count may take from earlier ones. The zero value is nothing.
-type Sharing struct {
-	// MaxVerificationAge is that of segment.Reader. A count can miss damage to a page within that time, and so be wrong.
-	MaxVerificationAge time.Duration
-	// SharesCounts reuses recent counts of equal scopes. Each was computed from verified pages, so it stays right.
-	SharesCounts bool
-}
-
-// TakeSearcher returns a pooled searcher. The caller must call Release.
-func TakeSearcher(sharing Sharing) *Searcher {
+// TakeSearcher returns a pooled searcher with the MaxVerificationAge of segment.Reader. The caller must call Release.
+func TakeSearcher(maxVerificationAge time.Duration) *Searcher {
 	taken := searcherPool.Get().(*Searcher)
-	taken.MaxVerificationAge, taken.sharesCounts = sharing.MaxVerificationAge, sharing.SharesCounts && sharing.MaxVerificationAge == 0
+	taken.MaxVerificationAge = maxVerificationAge
 	return taken
 }
 
@@ -130,7 +119,6 @@ func (s *Searcher) AddCounts(scopes []claim.Scope, results []CountResult, segmen
 			for i := range scopes {
 				results[i].Count += s.counts[i]
 			}
-			s.storeSharedCounts(target)
 			s.advanceOwnerScans(target)
 			continue
 		}
@@ -146,7 +134,6 @@ func (s *Searcher) AddCounts(scopes []claim.Scope, results []CountResult, segmen
 func (s *Searcher) AppendHeights(heights []uint64, target *Target, scope *claim.Scope, maxLength int) ([]uint64, error) {
 	scopes := []claim.Scope{*scope}
 	s.prepareQueries(scopes)
-	s.sharesCounts = false
 	err := s.readSegment(target.Segment, func() {
 		s.selectPostings(target, scopes, make([]CountResult, 1))
 		s.findBounds()
@@ -187,7 +174,7 @@ func (s *Searcher) beginSegment(target *segment.Segment) {
 }
 
 // selectPostings sets s.selections and s.limits for the prepared scopes that overlap target and whose results have no error.
-// It sets s.counts to 0, or to a shared count, which replaces the selections of its scope.
+// It sets s.counts to 0.
 func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results []CountResult) {
 	s.beginSegment(target.Segment)
 	s.plans, s.searchedQueries = append(s.plans, make([]*queryPlan, len(s.filters))...), 0
@@ -217,11 +204,8 @@ func (s *Searcher) selectPostings(target *Target, scopes []claim.Scope, results 
 			ownedQueries |= plan.owners.probeOwner(s.queries[i].ownerHash) << i
 		}
 	}
-	for ; ownedQueries != 0; ownedQueries &= ownedQueries - 1 {
-		if i := bits.TrailingZeros64(ownedQueries); !s.loadSharedCount(target, i) {
-			s.addLookup(i)
-			s.searchedQueries |= 1 << i
-		}
+	for s.searchedQueries = ownedQueries; ownedQueries != 0; ownedQueries &= ownedQueries - 1 {
+		s.addLookup(bits.TrailingZeros64(ownedQueries))
 	}
 	s.runLookups()
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/index/encode"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
@@ -43,8 +42,8 @@ func drawScopes(t *testing.T, chain *indextest.Chain) (scopes []claim.Scope, exp
 	return scopes, expected
 }
 
-func countScopes(target *Target, scopes []claim.Scope, sharing Sharing) []CountResult {
-	finder, results := TakeSearcher(sharing), make([]CountResult, len(scopes))
+func countScopes(target *Target, scopes []claim.Scope) []CountResult {
+	finder, results := TakeSearcher(0), make([]CountResult, len(scopes))
 	defer finder.Release()
 	finder.AddCounts(scopes, results, target)
 	return results
@@ -63,10 +62,10 @@ func TestOwnerScanChangesNoCount(t *testing.T) {
 		scopes, expected := drawScopes(t, chain)
 		scan := getScan(t, target, scopes[0].Filter)
 		for !scan.isEnded.Load() {
-			require.Equal(t, expected, countScopes(target, scopes, Sharing{}))
+			require.Equal(t, expected, countScopes(target, scopes))
 		}
 		require.NotNil(t, scan.filter.Load())
-		require.Equal(t, expected, countScopes(target, scopes, Sharing{}))
+		require.Equal(t, expected, countScopes(target, scopes))
 
 		scope := claim.Scope{ThroughHeight: chain.GetHead(), Filter: scopes[0].Filter}
 		for _, block := range chain.Blocks {
@@ -96,33 +95,6 @@ func TestBitThatFlipsDuringAnOwnerScanChangesNoCount(t *testing.T) {
 			target.scanOwners(scopes[0].Filter.Hash(), plan)
 		}
 		run.Data[offset] ^= 1 << (offset % 8)
-		require.Equal(t, expected, countScopes(target, scopes, Sharing{}), "offset %d", offset)
-	}
-}
-
-func TestSharedCountsAreExactAndReadNoPage(t *testing.T) {
-	chain := indextest.NewChain(2, manyAddressShape)
-	target := newLargeTarget(t, chain)
-	var scopes []claim.Scope
-	var expected []CountResult
-	for range 8 {
-		scopes, expected = drawScopes(t, chain)
-		for range 2 {
-			require.Equal(t, expected, countScopes(target, scopes, Sharing{SharesCounts: true}))
-		}
-	}
-	clear(target.Data[target.DataSize:])
-	require.Equal(t, expected, countScopes(target, scopes, Sharing{SharesCounts: true}))
-	require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(countScopes(target, scopes, Sharing{})[0].Err))
-}
-
-func TestCountOfADamagedPageIsNotShared(t *testing.T) {
-	chain := indextest.NewChain(3, manyAddressShape)
-	target := newLargeTarget(t, chain)
-	scopes, _ := drawScopes(t, chain)
-	getScan(t, target, scopes[0].Filter)
-	clear(target.Data[target.DataSize:])
-	for range 2 {
-		require.Equal(t, apierror.StorageFailure, apierror.ReasonOf(countScopes(target, scopes[:1], Sharing{SharesCounts: true})[0].Err))
+		require.Equal(t, expected, countScopes(target, scopes), "offset %d", offset)
 	}
 }
