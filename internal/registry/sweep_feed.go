@@ -65,6 +65,15 @@ func (v *View) AppendSeriesSweepRecords(dst []claim.SweepRecord, fromSequence Se
 	return dst[:min(len(dst), start+maxCount)], nil
 }
 
+// SeriesVersion identifies the state of all series. The zero value is that without any.
+type SeriesVersion struct{ series []*registrypb.Series }
+
+// GetSeriesVersion returns a version that differs from any earlier one if a series claim has been sealed in between.
+func (v *View) GetSeriesVersion() SeriesVersion { return SeriesVersion{v.series} }
+
+// Equals compares addresses, since a transaction copies each series that it changes.
+func (s SeriesVersion) Equals(other SeriesVersion) bool { return slices.Equal(s.series, other.series) }
+
 // ListOmissions returns the claims that were refuted after afterCommitIndex and through throughCommitIndex, and the events that
 // those refutations and any evidence stored, in log order, except revoked ones. Its cost is proportional to the decisions in that range.
 func (v *View) ListOmissions(afterCommitIndex, throughCommitIndex CommitIndex) (refutedSequences []uint64, omissions []claim.StoredOmission, err error) {

@@ -114,6 +114,8 @@ type sweepFeed struct {
 	latest                   atomic.Pointer[sweepBatch]
 	announcedIndex           registry.CommitIndex
 	sealRate, refutationRate rateDetector
+	// readVersion is that of the latest read of that goroutine.
+	readVersion registry.SeriesVersion
 
 	// pages has recent pages of the backlog.
 	pages *cache.Cache[pageKey, *sweepBatch]
@@ -215,8 +217,15 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxLiveBacklog {
 		firstSequence, f.announcedIndex = endSequence, view.CommitIndex()
 	}
-	if batch, err = f.readBatch(view, firstSequence, endSequence); err != nil || f.isSeries {
-		return batch, view.Superseded(), err
+	readSequence := firstSequence
+	if f.isSeries && !previous.isPartial && view.GetSeriesVersion().Equals(f.readVersion) {
+		readSequence = endSequence // The previous read has found every series claim, and a search of the open ones costs several seeks.
+	}
+	if batch, err = f.readBatch(view, readSequence, endSequence); err != nil {
+		return nil, view.Superseded(), err
+	}
+	if batch.firstSequence, f.readVersion = firstSequence, view.GetSeriesVersion(); f.isSeries {
+		return batch, view.Superseded(), nil
 	}
 	err = batch.readOmissions(view, f.announcedIndex, view.CommitIndex())
 	if f.announcedIndex = view.CommitIndex(); len(batch.refutedSequences) > 0 {
