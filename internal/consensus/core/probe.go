@@ -142,12 +142,23 @@ func (h recoveryHost) CanHaveOtherVoters() bool {
 
 func (h recoveryHost) IsStateUsable() bool { return h.core.state.isUsable }
 
+func (h recoveryHost) IsStateBehindLog() bool {
+	state, log := &h.core.state, h.core.log
+	if state.isUsable || state.isBusy || state.err != nil {
+		return false
+	}
+	appliedIndex := uint64(h.core.config.StateMachine.GetApplied().Index)
+	return appliedIndex < log.GetBase().Index && (appliedIndex == 0 || h.GetStateEpoch() == log.Epoch)
+}
+
 func (h recoveryHost) IsGenesisUnverified() bool { return h.core.config.IsGenesisUnverified }
 
 func (h recoveryHost) GetStateEpoch() uint64 { return h.core.config.StateMachine.GetEpoch() }
 
 func (h recoveryHost) DiscardLog() {
-	h.core.log.Complete = false
+	if h.core.log.Complete = false; h.IsStateBehindLog() {
+		h.core.log.Reset(raftlog.EntryID{})
+	}
 	if err := h.core.state.loadApplied(); err != nil {
 		h.core.state.handleFailure(err)
 	}

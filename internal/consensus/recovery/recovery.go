@@ -74,6 +74,8 @@ type Host interface {
 	CanHaveOtherVoters() bool
 	// IsStateUsable reports whether the state can apply the log.
 	IsStateUsable() bool
+	// IsStateBehindLog reports whether the state is intact and of the log's epoch or empty, but ends before the log's first entry.
+	IsStateBehindLog() bool
 	// AdoptInitialMembership stores initial if the state is the first of epoch and lacks it. It returns IsStateUsable.
 	AdoptInitialMembership(epoch uint64, initial *pb.MembershipSnapshot) bool
 	// AdoptGenesisMembership does the same with the membership of the genesis file, unless the log has one.
@@ -336,6 +338,11 @@ func (p *Procedure) evaluateProbes() {
 	witnesses := p.probed.selectComplete()
 	if !p.checkCoverage(p.probed, witnesses.findNewest(own)) || p.canRefill(witnesses) {
 		p.refillLog()
+		return
+	}
+	// A snapshot would have to reach the start of the log, which the witnesses' stored states may not. The log has nothing that theirs lack.
+	if !p.log.Complete && !p.hasSuffix() && p.host.IsStateBehindLog() && getLast(witnesses[witnesses.findFloorHolder()]).Compare(getLast(own)) >= 0 {
+		p.host.DiscardLog()
 		return
 	}
 	if !p.repairState() {

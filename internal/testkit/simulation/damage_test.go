@@ -183,3 +183,23 @@ func TestRecoveryTriesAnotherSnapshotSource(t *testing.T) {
 		c.waitUntilReady(c.hosts[4])
 	}
 }
+
+// The new log starts after the lost state, so it accepts no snapshot of the others' stored states, which are older.
+func TestIncompleteLogAheadOfEveryStoredStateIsDiscarded(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runFor(time.Second)
+	damaged := c.hosts[0]
+	index := c.requireWrite(damaged)
+	require.NoError(t, damaged.process.store.Sync())
+	c.partitionNetwork(damaged)
+	damaged.restartWithDisk(disk{log: newDisk().log, state: damaged.disk.state})
+	c.runFor(100 * time.Millisecond)
+	damaged.restartWithDisk(disk{log: damaged.disk.log, state: newDisk().state})
+	for _, intact := range c.hosts[1:] {
+		intact.cutPower()
+		intact.startProcess()
+	}
+	c.healNetwork()
+	c.waitUntilReady(c.hosts...)
+	require.Greater(t, c.requireWrite(damaged), index)
+}

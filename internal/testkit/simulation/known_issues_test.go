@@ -81,29 +81,6 @@ func TestKnownIssueDamagedLogsDoNotRefillEachOther(t *testing.T) {
 	}
 }
 
-// Expected to fail: two intact logs should recover a cluster of three. The test passes while the third replica waits for a snapshot
-// that is newer than their stored states. See journal/bug-incomplete-log-waits-for-snapshot.md.
-func TestKnownIssueIncompleteLogWaitsForASnapshotThatNoPeerHas(t *testing.T) {
-	c := startCluster(t, 3)
-	c.runFor(time.Second)
-	damaged := c.hosts[0]
-	require.NoError(t, damaged.process.store.Sync())
-	c.partitionNetwork(damaged)
-	damaged.restartWithDisk(disk{log: newDisk().log, state: damaged.disk.state})
-	c.runFor(100 * time.Millisecond)
-	damaged.restartWithDisk(disk{log: damaged.disk.log, state: newDisk().state})
-	for _, intact := range c.hosts[1:] {
-		intact.cutPower()
-		intact.startProcess()
-	}
-	c.healNetwork()
-	require.False(t, c.runUntil(livenessTimeout, damaged.isReady), "the issue is fixed: remove its row from the README")
-	require.ErrorContains(t, damaged.getStatus().Refusal, "snapshot")
-
-	damaged.restartWithDisk(newDisk())
-	c.waitUntilReady(c.hosts...)
-}
-
 // Expected to fail: a leader with a saturated link hands over within 2 s, as in TestLeaderWithSaturatedLinkHandsOver. The test passes while
 // it stays leader for 30 s with some seed, such as 5.
 func TestKnownIssueLeaderWithSaturatedLinkHandsOverLate(t *testing.T) {
