@@ -61,6 +61,24 @@ In the simulation, with three seeds each:
   It now yields once in each term: a new term shows that the better candidate can receive.
 - The harness's partition did not reproduce the flapping link, because it delivers what was sent meanwhile. `lossy_partition` does.
 
+## A saturated link that keeps the clock running
+
+A leader of three with a link of 20 Mbit/s stayed for 48 s in 10 of 30 simulated seeds. Its ticks showed why: after one second without credit, each credited its 100 ms, with a start delay
+of 700 to 950 ms. The window had shrunk until ticks were just in time, and commands waited in the queue instead. The credit says nothing about that.
+
+| Option | Result |
+|---|---|
+| A lower limit on the start delay | Not built. A leader that is busy with Apply has the same delays. |
+| The leader marks the ticks during which its window held commands back | Not built. That is every overload. |
+| A follower compares the transit times of heartbeats and appends (chosen) | They use separate connections, so the difference is the queue of the log, and needs no common clock. Above 125 ms, credit counts as none. |
+
+| Time until the handover, 30 seeds | Before | After |
+|---|---|---|
+| Three voters | 1.3 to 1.6 s in 20 seeds, over 6 s in 10 | 0.9 to 1.3 s |
+| Five voters | 1.0 to 1.3 s | 0.9 to 1.1 s |
+
+The trial still decides, so equally slow links depose nobody. The rule is off above 16 MiB of log a second, where the trial's last round could not carry twice the traffic.
+
 ## Limits
 
 A trial needs round trips of under 125 ms, so on a slower network only silence replaces a leader. The earlier offers compared relative speeds there. A leader that loses under 5% of the clock stays.

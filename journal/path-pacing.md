@@ -79,7 +79,7 @@ The earlier limit of 58,000 came from one entry for each claim. From an idle log
 - **The pacer from 1 MiB a second** failed `TestLeaderWithSaturatedLinkHandsOver`. A leader of three with a link of 20 Mbit/s settled at a rate at which it still credits the clock, so nobody deposed it. Of 30 seeds, that happened in 15,
   against 4 from 3 MiB, 3 from 4 MiB and 1 without the pacer. The test's own seeds pass at 4 MiB, but the weakness is older than the pacer, and is now somewhat more likely.
   Longer runs later showed that such a leader does hand over, after 48 s: in seeds 12, 23 and 28 of 30, and in 10 of 30 without the test's refutations. The cause of that duration was not examined.
-  `TestKnownIssueLeaderWithSaturatedLinkHandsOverLate` reproduces it.
+  [leader-credit.md](leader-credit.md#a-saturated-link-that-keeps-the-clock-running) has the cause and the fix.
 - **Profile-guided optimization** (ede2533d). Beside the three runs above, the replicas took 936, 863 and 666 µs, and the gateways 551, 532 and 450. That is within their spread.
 - **A tighter encoding of positions** was only estimated. A position has 4 bytes and about 2.7 of entropy, so a claim would lose 200 of its 920 bytes in the log. At the machines' 7.5 s for a GB sent and received, over six hops, and with the
   disks, that is about 12 µs. It would change a public format, and the leader's link already allows the targets.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/clock"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
@@ -57,6 +58,10 @@ type creditMonitor struct {
 	depositionCount int
 	// receivedBytes measures the entries that the leader sends to this replica.
 	receivedBytes decayingSum
+	// heartbeatTransit is the arrival time of the leader's last heartbeat minus its send time, by two clocks, or nil. appendQueueDelay is how
+	// much longer its last append took, on the connection that carries the log.
+	heartbeatTransit *time.Duration
+	appendQueueDelay time.Duration
 
 	// unhealthyUntil outlasts a fault of this replica by the time that the clock needs to resume.
 	unhealthyUntil time.Duration
@@ -68,9 +73,29 @@ func (m *creditMonitor) handleLeader(leaderID, term uint64) {
 	if term == m.term {
 		return
 	}
-	m.leaderID, m.term = leaderID, term
+	m.leaderID, m.term, m.heartbeatTransit, m.appendQueueDelay = leaderID, term, nil, 0
 	m.creditedAt, m.lostTime, m.roundDeadline = m.core.environment.Now()+3*clock.TickInterval, 0, 0 // Its first three ticks have no credit.
 	m.interruptedAt = m.creditedAt
+}
+
+func (m *creditMonitor) observeTransit(kind raftpb.MessageType, sentAtMs uint64) {
+	transit := m.core.environment.Now() - time.Duration(sentAtMs)*time.Millisecond
+	if kind == raftpb.MsgHeartbeat {
+		m.heartbeatTransit = new(transit)
+	} else if m.heartbeatTransit != nil {
+		m.appendQueueDelay = transit - *m.heartbeatTransit
+	}
+}
+
+// isLeaderLinkSaturated reports that the log waits for the leader's link. The leader's window then keeps its ticks just in time, and
+// delays commands instead. It is false above the rate of which a trial could carry the double.
+func (m *creditMonitor) isLeaderLinkSaturated() bool {
+	return m.appendQueueDelay > maxHealthyDelay && m.getPaddingBytes(2*maxHealthyDelay) < m.core.config.Limits.LagBytes
+}
+
+// getPaddingBytes returns twice what the leader sends to this replica in duration.
+func (m *creditMonitor) getPaddingBytes(duration time.Duration) uint64 {
+	return uint64(2 * m.receivedBytes.getSum(m.core.environment.Now()) * float64(duration) / float64(m.receivedBytes.period))
 }
 
 func (m *creditMonitor) handleAppliedTick(tick *pb.Tick) {
@@ -78,7 +103,7 @@ func (m *creditMonitor) handleAppliedTick(tick *pb.Tick) {
 	if m.receivedBytes.getSum(now) > float64(2*m.core.config.Limits.ApplyBacklogBytes) {
 		maxStartDelay += m.core.config.ElectionTimeout // A busy leader's ticks also wait for its window.
 	}
-	if tick.GetCreditMs() > 0 && tick.GetStartDelayMs() <= uint64(maxStartDelay.Milliseconds()) {
+	if tick.GetCreditMs() > 0 && tick.GetStartDelayMs() <= uint64(maxStartDelay.Milliseconds()) && !m.isLeaderLinkSaturated() {
 		m.creditedAt = now
 		m.lostTime = max(m.lostTime-time.Duration(tick.GetCreditMs())*time.Millisecond/creditsPerLoss, 0)
 	}
@@ -143,8 +168,7 @@ func (m *creditMonitor) countLostTime(sentAt time.Duration) {
 		return
 	}
 	timeout := maxHealthyDelay + slowStartRoundTrips*(now-sentAt)
-	paddingBytes := 2 * m.receivedBytes.getSum(now) * float64(timeout) / float64(m.receivedBytes.period)
-	m.startRound(min(uint64(paddingBytes), c.config.Limits.LagBytes), timeout, func(responderIDs []uint64) {
+	m.startRound(min(m.getPaddingBytes(timeout), c.config.Limits.LagBytes), timeout, func(responderIDs []uint64) {
 		c.config.Logger.Warn("deposing a leader that does not advance the challenge clock", "leader", m.leaderID, "lost_time", m.lostTime, "supporters", responderIDs)
 		deposition := &pb.Deposition{Term: m.term, CandidateIds: slices.DeleteFunc(responderIDs, func(id uint64) bool { return id == m.leaderID })}
 		c.sendToOtherVoters(lanes.Raft, &pb.Message{Body: &pb.Message_Deposition{Deposition: deposition}})

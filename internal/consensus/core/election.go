@@ -117,6 +117,7 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 		c.quorum.contactAt = max(c.quorum.contactAt, now-time.Duration(envelope.GetContactAgeMs())*time.Millisecond)
 		c.quorum.recordEcho(envelope.GetEchoedSentAtMs())
 		c.election.leaderCommitIndex = envelope.GetCommitIndex()
+		c.creditMonitor.observeTransit(message.GetType(), envelope.GetSentAtMs())
 		if message.GetType() == raftpb.MsgApp {
 			c.election.isBehindLeader = message.GetIndex()+uint64(len(message.GetEntries())) < message.GetCommit()
 		} else {

@@ -173,7 +173,7 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 		// The message only tells the follower to fetch a snapshot. The leader resumes probing meanwhile.
 		c.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
-	envelope := &pb.Message{Body: &pb.Message_Raft{Raft: mustMarshal(message)}}
+	envelope := &pb.Message{Body: &pb.Message_Raft{Raft: mustMarshal(message)}, SentAtMs: uint64(c.environment.Now().Milliseconds())}
 	if c.leadership != nil {
 		envelope.ContactAgeMs = uint64(c.quorum.getContactAge(message.GetTo()).Milliseconds())
 		envelope.CommitIndex = c.log.CommitIndex
@@ -181,8 +181,6 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 		if readContext, _ := decodeReadContext(message); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() == c.election.term {
 			c.leadership.readContext = max(c.leadership.readContext, readContext)
 		}
-	} else {
-		envelope.SentAtMs = uint64(c.environment.Now().Milliseconds())
 	}
 	c.sendWithBacklog(message.GetTo(), lane, envelope)
 }

@@ -165,7 +165,7 @@ type Message struct {
 	ContactAgeMs uint64 `protobuf:"varint,14,opt,name=contact_age_ms,json=contactAgeMs,proto3" json:"contact_age_ms,omitempty"`
 	// The leader's commit index, which a heartbeat limits to the receiver's log. It accompanies a leader's raft.
 	CommitIndex uint64 `protobuf:"varint,20,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// The sender's monotonic time, which only the sender interprets. It accompanies raft, except a leader's.
+	// The sender's monotonic time, from any origin. It accompanies raft.
 	SentAtMs uint64 `protobuf:"varint,21,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	// The last sent_at_ms that the leader got from the receiver. It accompanies a leader's raft.
 	EchoedSentAtMs uint64 `protobuf:"varint,22,opt,name=echoed_sent_at_ms,json=echoedSentAtMs,proto3" json:"echoed_sent_at_ms,omitempty"`

@@ -80,19 +80,3 @@ func TestKnownIssueDamagedLogsDoNotRefillEachOther(t *testing.T) {
 		require.ErrorContains(t, damaged.getStatus().Refusal, "its own log is empty or damaged")
 	}
 }
-
-// Expected to fail: a leader with a saturated link hands over within 2 s, as in TestLeaderWithSaturatedLinkHandsOver. The test passes while
-// it stays leader for 30 s with some seed, such as 5.
-func TestKnownIssueLeaderWithSaturatedLinkHandsOverLate(t *testing.T) {
-	for seed := uint64(1); seed <= 100; seed++ {
-		c := newCluster(t, seed, 3)
-		c.startScaledLoad()
-		saturated, _ := c.getRoles()
-		saturated.sendBytesPerSecond = slowLinkBytesPerSecond
-		if !c.runUntil(30*time.Second, func() bool { return !saturated.isLeader() }) {
-			t.Logf("seed %d keeps its leader", seed)
-			return
-		}
-	}
-	require.Fail(t, "the leader handed over with every seed")
-}

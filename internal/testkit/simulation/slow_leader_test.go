@@ -111,6 +111,20 @@ func TestLeaderWithSaturatedLinkHandsOver(t *testing.T) {
 	})
 }
 
+// In about a third of the seeds, the window of a leader of three keeps every tick in time.
+func TestLeaderWithSaturatedLinkHandsOverAlthoughItCreditsTheClock(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 3)
+			c.startScaledLoad()
+			saturated, _ := c.getRoles()
+			saturated.sendBytesPerSecond = slowLinkBytesPerSecond
+			require.True(t, c.runUntil(2*time.Second, func() bool { return !saturated.isLeader() }))
+		})
+	}
+}
+
 func TestLeadershipIsStableWhileAllLinksAreSaturated(t *testing.T) {
 	runOnEachClusterSize(t, "20 Mbit", func(t *testing.T, c *cluster) {
 		c.startScaledLoad()
