@@ -1,8 +1,11 @@
 package claim_test
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,15 +17,24 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// buildSparseClaim returns a claim with one member in each block of 50 to 150 token transfers, and the
-// events root of each height.
+// buildSparseClaim returns a claim with one member in each block of 50 to 150 events, and the events root of each height. The members are
+// of four kinds, and have one of 100 counterparties and 1 to 4 amounts.
 func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *memberproof.Builder, []common.Hash) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var builder memberproof.Builder
 	var roots []common.Hash
-	template := ledger.Event{Contract: topicTerm.Contract, Topics: []common.Hash{topicTerm.Topic0, walletWord, {}}}
-	template.SetData(make([]byte, 32))
+	terms := slices.Repeat([]claim.Term{topicTerm}, 4)
+	for i := range terms {
+		terms[i].Topic0 = sha256.Sum256([]byte{byte(i)})
+	}
 	for height := range uint64(memberCount) {
+		kind, counterparty := min(random.IntN(6), 3), sha256.Sum256([]byte{byte(random.IntN(100))})
+		template := ledger.Event{Contract: topicTerm.Contract, Topics: []common.Hash{terms[kind].Topic0, walletWord, common.BytesToHash(counterparty[12:])}}
+		var data []byte
+		for range kind + 1 {
+			data = binary.BigEndian.AppendUint64(append(data, make([]byte, 24)...), random.Uint64()>>random.IntN(32))
+		}
+		template.SetData(data)
 		block := ledger.Block{Height: height}
 		for logIndex := range 50 + random.Uint32N(101) {
 			template.Position = ledger.Position{Height: height, TxIndex: logIndex / 3, LogIndex: logIndex}
@@ -32,7 +44,7 @@ func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *memberproof
 		roots = append(roots, block.EventsRoot())
 	}
 	return &claim.Claim{
-		Scope:       claim.Scope{ThroughHeight: uint64(memberCount), Subject: &wallet, Filter: newFilter(b, topicTerm)},
+		Scope:       claim.Scope{ThroughHeight: uint64(memberCount), Subject: &wallet, Filter: newFilter(b, terms...)},
 		MemberCount: uint32(memberCount),
 		MembersRoot: builder.MembersRoot(),
 	}, &builder, roots

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -66,8 +67,9 @@ func CompressMembers(members []byte) []byte {
 		c.body = binary.AppendUvarint(c.body, height-previousHeight)
 		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[8:])))
 		c.body = binary.AppendUvarint(c.body, uint64(binary.BigEndian.Uint32(event[12:])))
-		for offset, end := positionBytes, ledger.MinPackedEventSize; offset < size; offset, end = end, min(end+common.HashLength, size) {
-			c.appendField(start+offset, start+end, previousSize)
+		c.appendField(start+positionBytes, start+ledger.MinPackedEventSize, previousSize)
+		for offset := c.appendWords(start+ledger.MinPackedEventSize, start+size, previousSize); offset < start+size; offset += common.HashLength {
+			c.appendField(offset, min(offset+common.HashLength, start+size), previousSize)
 		}
 		start, previousSize, previousHeight = start+size, size, height
 	}
@@ -84,17 +86,49 @@ func (c *compressor) appendField(start, end, previousSize int) {
 	}
 	literal := trimLeadingZeros(field)
 	if len(literal) >= 8 {
-		const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
-		hash := (binary.LittleEndian.Uint64(literal) + binary.BigEndian.Uint64(literal[len(literal)-8:])) * multiplier
-		entry := &c.dictionary[hash>>(64-c.dictionaryBits)]
-		earlier := int(*entry)
-		*entry = uint32(start)
+		earlier := c.replaceEntry(literal, start)
 		if earlier > 0 && earlier+len(field) <= start && bytes.Equal(field, c.members[earlier:earlier+len(field)]) {
 			c.body = append(c.body, copyTag|byte(earlier>>16), byte(earlier>>8), byte(earlier))
 			return
 		}
 	}
 	c.body = append(append(c.body, byte(len(literal))), literal...)
+}
+
+// appendWords is a faster appendField for the whole words from start to end, except the last one of the members. It returns the offset
+// after them.
+func (c *compressor) appendWords(start, end, previousSize int) int {
+	members, body := c.members, slices.Grow(c.body, 2*(end-start))
+	for end = min(end, len(members)-common.HashLength); start+common.HashLength <= end; start += common.HashLength {
+		field := loadWord(members[start:])
+		if previousSize > 0 && field.isEqual(loadWord(members[start-previousSize:])) {
+			body = append(body, repeatTag)
+			continue
+		}
+		literalStart := start + field.countLeadingZeroBytes()
+		literal := members[literalStart : start+common.HashLength]
+		if len(literal) >= 8 {
+			earlier := c.replaceEntry(literal, start)
+			if earlier > 0 && earlier+common.HashLength <= start && field.isEqual(loadWord(members[earlier:])) {
+				body = append(body, copyTag|byte(earlier>>16), byte(earlier>>8), byte(earlier))
+				continue
+			}
+		}
+		body = append(body, byte(len(literal)))
+		loadWord(members[literalStart:]).storeTo(body[len(body):cap(body)])
+		body = body[:len(body)+len(literal)]
+	}
+	c.body = body
+	return start
+}
+
+// replaceEntry records that the field at start has literal, which has 8 bytes or more, and returns the previous offset for its hash.
+func (c *compressor) replaceEntry(literal []byte, start int) (earlier int) {
+	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	hash := (binary.LittleEndian.Uint64(literal) + binary.BigEndian.Uint64(literal[len(literal)-8:])) * multiplier
+	entry := &c.dictionary[hash>>(64-c.dictionaryBits)]
+	earlier, *entry = int(*entry), uint32(start)
+	return earlier
 }
 
 func trimLeadingZeros(field []byte) []byte {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -11,8 +12,8 @@ import (
 
 // decompressor is the inverse of compressor.
 type decompressor struct {
-	unread, members []byte
-	isMalformed     bool
+	body, unread, members []byte
+	isMalformed           bool
 }
 
 // readHeader returns the size of the packed members, or 0 if no body of this size can hold them.
@@ -31,7 +32,7 @@ func GetMembersSize(body []byte) int { return (&decompressor{unread: body}).read
 
 // DecompressBody returns the packed members in a body, which need not be canonical. It fails if they exceed MaxMembersSize.
 func DecompressBody(body []byte) ([]byte, error) {
-	d := decompressor{unread: body}
+	d := decompressor{body: body, unread: body}
 	d.members = make([]byte, d.readHeader())
 	var height uint64
 	start, previousSize := 0, 0
@@ -43,8 +44,8 @@ func DecompressBody(body []byte) ([]byte, error) {
 		binary.BigEndian.PutUint32(event[12:], uint32(d.readVarint()))
 		d.readField(start+positionBytes, start+ledger.MinPackedEventSize, previousSize)
 		size := ledger.GetPackedSize(event)
-		for offset := ledger.MinPackedEventSize; offset < size; offset += common.HashLength {
-			d.readField(start+offset, start+min(offset+common.HashLength, size), previousSize)
+		for offset := d.readWords(start+ledger.MinPackedEventSize, start+size, previousSize); offset < start+size; offset += common.HashLength {
+			d.readField(offset, min(offset+common.HashLength, start+size), previousSize)
 		}
 		start, previousSize = start+size, size
 	}
@@ -56,9 +57,33 @@ func DecompressBody(body []byte) ([]byte, error) {
 }
 
 func (d *decompressor) readVarint() uint64 {
-	value, size := binary.Uvarint(d.unread)
+	value, size := protowire.ConsumeVarint(d.unread) // It is binary.Uvarint, unrolled.
 	d.unread, d.isMalformed = d.unread[max(size, 0):], d.isMalformed || size <= 0
 	return value
+}
+
+// readWords is a faster readField for the whole words from start to end. It stops near either end of the body and at a malformed
+// field, and returns the offset after the words that it has filled.
+func (d *decompressor) readWords(start, end, previousSize int) int {
+	body, members, offset := d.body, d.members, len(d.body)-len(d.unread)
+	for ; start+common.HashLength <= end && offset >= common.HashLength && offset+common.HashLength < len(body); start += common.HashLength {
+		var field word
+		if tag := int(body[offset]); tag <= common.HashLength {
+			offset += 1 + tag
+			field = loadWord(body[offset-common.HashLength:]).applyMask(suffixMasks[tag])
+		} else if tag == repeatTag {
+			offset++
+			field = loadWord(members[start-previousSize:])
+		} else if earlier := (tag-copyTag)<<16 | int(binary.BigEndian.Uint16(body[offset+1:])); tag >= copyTag && earlier+common.HashLength <= start {
+			offset += copyBytes
+			field = loadWord(members[earlier:])
+		} else {
+			break
+		}
+		field.storeTo(members[start:])
+	}
+	d.unread = body[offset:]
+	return start
 }
 
 // readField fills members[start:end], which is zero. previousSize is the size of the previous event, or 0.

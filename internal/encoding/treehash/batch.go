@@ -17,6 +17,8 @@ type Batch struct {
 	tops   []node
 	known  []node
 	buffer []common.Hash
+	// prefetched keeps the reads that load the proofs into the cache in address order. ComputeRoots reads them by level.
+	prefetched byte
 }
 
 // step is one scheduled inner node.
@@ -56,6 +58,7 @@ func (b *Batch) Add(leafCount uint32, indexes []uint32, leaves []common.Hash, pr
 				return nil, errTruncated
 			default:
 				sibling, proof = (*common.Hash)(proof), proof[common.HashLength:]
+				b.prefetched += sibling[0]
 			}
 			// Indexing by the low bit avoids a branch that is mispredicted half of the time.
 			children := [2]*common.Hash{current.hash, sibling}
@@ -98,7 +101,9 @@ func (b *Batch) ComputeRoots() []common.Hash {
 		}
 		pairs := b.reservePairs(len(steps))
 		for i, step := range steps {
-			pairs[2*i], pairs[2*i+1] = *step.left, *step.right
+			pair := (*[2]common.Hash)(pairs[2*i:])
+			pair[0] = *step.left
+			pair[1] = *step.right
 		}
 		hashPairs(pairs[:len(steps)], pairs)
 		for i, step := range steps {

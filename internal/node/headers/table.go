@@ -125,13 +125,18 @@ func (t *table) closeFile() error {
 	return err
 }
 
-// gatherEntries copies the entry at index heights[i]-firstHeight to entries[i], in a loop short enough for its cache
-// misses to overlap. After an I/O error or a truncation, it leaves the remaining entries unchanged.
+// gatherEntries copies the entry at index heights[i]-firstHeight to entries[i]. Its first loop is short enough for the cache
+// misses to overlap. After an I/O error or a truncation, the remaining entries have a zero root or no valid checksum.
 func (t *table) gatherEntries(firstHeight uint64, heights []uint64, entries []entry) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
 	mapped := *t.entries.Load()
 	entryCount := uint64(len(mapped) / entryBytes)
+	for i, height := range heights {
+		if index := height - firstHeight; index < entryCount {
+			entries[i][0], entries[i][entryBytes-1] = mapped[index*entryBytes], mapped[(index+1)*entryBytes-1]
+		}
+	}
 	for i, height := range heights {
 		if index := height - firstHeight; index < entryCount {
 			copy(entries[i][:], mapped[index*entryBytes:][:entryBytes])
