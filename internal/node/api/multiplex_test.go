@@ -17,7 +17,7 @@ import (
 
 // sendAfterDelays adds one result after each delay, like a handler, and returns the error of the last flush.
 func sendAfterDelays(send func(*bcrv1.MultiplexResponse) error, delays ...time.Duration) error {
-	results := &resultSender{send: send}
+	results := &resultSender{send: send, maxDelay: maxResultDelay}
 	for _, delay := range delays {
 		time.Sleep(delay)
 		results.addResult(&bcrv1.CallResult{})
