@@ -281,6 +281,9 @@ func (d *claimDrawer) drawBond(index int) {
 		d.Accounts[*accountIndex].Funding = maxBond
 	default:
 		*accountIndex, planned.Bond = uint16(d.random.IntN(fundedAccountCount)), drawAmount(d.random)
+		if d.workload.MainAccountShare > 0 && d.random.Float64() < d.workload.MainAccountShare {
+			*accountIndex = 0
+		}
 		d.Accounts[*accountIndex].Funding += planned.Bond
 	}
 	planned.Account = d.Accounts[*accountIndex].Address

@@ -81,6 +81,8 @@ type Workload struct {
 	DuplicateShare float64 `json:"duplicate_share"`
 	// OverdraftShare of the claims are sent in concurrent pairs from an account that can fund only one.
 	OverdraftShare float64 `json:"overdraft_share"`
+	// MainAccountShare of the other claims are paid by one account.
+	MainAccountShare float64 `json:"main_account_share"`
 	// OwnFilterShare of the claims each have a filter of their own, with OwnFilterTermCount terms.
 	OwnFilterShare     float64 `json:"own_filter_share"`
 	OwnFilterTermCount int     `json:"own_filter_terms"`
@@ -228,6 +230,7 @@ func (w *Workload) Validate() error {
 		checkRange("forged_share", w.ForgedShare, 0, 1-w.FalseShare),
 		checkRange("duplicate_share", w.DuplicateShare, 0, 1),
 		checkRange("overdraft_share", w.OverdraftShare, 0, 1),
+		checkRange("main_account_share", w.MainAccountShare, 0, 1),
 		checkRange("own_filter_share", w.OwnFilterShare, 0, 1),
 		checkRange("own_filter_terms", w.OwnFilterTermCount, 3*int(math.Ceil(w.OwnFilterShare)), claim.MaxTerms),
 		checkRange("verdicts_per_claim", w.VerdictsPerClaim, 0, 100),
