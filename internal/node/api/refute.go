@@ -41,24 +41,28 @@ func (s *writeService) Refute(ctx context.Context, request *bcrv1.RefuteRequest)
 	if err != nil {
 		return nil, err
 	}
+	var settlement *bcrv1.Settlement
 	result, err := s.submitUnbonded(ctx, unbondedWrite{
 		priority:         replica.PriorityRefutation,
 		key:              claimID,
 		command:          registry.EncodeRefutation(claimID, payee, &proof),
 		getSharedRefusal: getSharedRefusal,
-		shareOutcome: func(err error) {
-			if (err == nil || apierror.ReasonOf(err) == apierror.ClaimSettled) && !s.outcomes.Contains(claimID) {
-				s.shareSettlement(claimID)
+		shareOutcome: func(result registry.Result, err error) {
+			if err == nil {
+				settlement = result.DescribeSettlement()
+				s.shareSettlement(claimID, settlement, result.CommitIndex)
+			} else if apierror.ReasonOf(err) == apierror.ClaimSettled && !s.outcomes.Contains(claimID) {
+				s.shareStoredSettlement(claimID)
 			}
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &bcrv1.RefuteResponse{CommitIndex: uint64(result.CommitIndex), Settlement: result.DescribeSettlement()}, nil
+	return &bcrv1.RefuteResponse{CommitIndex: uint64(result.CommitIndex), Settlement: settlement}, nil
 }
 
-func (s *writeService) shareSettlement(claimID common.Hash) {
+func (s *writeService) shareStoredSettlement(claimID common.Hash) {
 	var commitIndex registry.CommitIndex
 	sealed, _ := readLocal(s.backend, func(view *registry.View) (*bcrv1.SealedClaim, error) { // After an error, nothing is shared.
 		sequence, err := view.FindClaim(claimID)
@@ -68,7 +72,12 @@ func (s *writeService) shareSettlement(claimID common.Hash) {
 		commitIndex = view.CommitIndex()
 		return view.GetClaimOutline(sequence)
 	})
-	if settlement := sealed.GetSettlement(); settlement != nil {
+	s.shareSettlement(claimID, sealed.GetSettlement(), commitIndex)
+}
+
+// shareSettlement takes a settlement that the state at commitIndex has, or nil.
+func (s *writeService) shareSettlement(claimID common.Hash, settlement *bcrv1.Settlement, commitIndex registry.CommitIndex) {
+	if settlement != nil {
 		refusal := apierror.New(apierror.ClaimSettled, "claim %s was settled as %s at commit index %d",
 			claimID, settlement.GetStatus(), settlement.GetCommitIndex())
 		s.outcomes.Add(claimID, sharedOutcome{winner: common.HexToAddress(settlement.GetPayee()), refusal: tagError(refusal, commitIndex)})
