@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,14 +30,43 @@ func (c Chain) MarkEvent(event *ledger.Event) bcrv1.EventMark {
 
 // ClassifyEvent returns the kind of an event on c, and the result of MarkEvent.
 func (c Chain) ClassifyEvent(event *ledger.Event) (bcrv1.EventKind, bcrv1.EventMark) {
-	if protocol := c.FindProtocol(event.Contract); protocol != nil && len(event.Topics) > 0 {
-		for i := range protocol.Events {
-			if layout := &protocol.Events[i]; layout.Topic0 == event.Topics[0] {
-				return reportedKinds[layout.Kind], findMark(protocol, layout, event)
-			}
+	if len(event.Topics) > 0 {
+		if protocol, layout := c.findLayout(event.Contract, event.Topics[0]); layout != nil {
+			return reportedKinds[layout.Kind], findMark(protocol, layout, event)
 		}
 	}
 	return bcrv1.EventKind_EVENT_KIND_OTHER, 0
+}
+
+// FindUniformKind reports whether all events with the given contracts and topics 0 have one kind and are counted, whatever their content.
+func (c Chain) FindUniformKind(events iter.Seq2[common.Address, common.Hash]) (uniform bcrv1.EventKind, isUniform bool) {
+	for contract, topic0 := range events {
+		protocol, layout := c.findLayout(contract, topic0)
+		kind := bcrv1.EventKind_EVENT_KIND_OTHER
+		if layout != nil {
+			kind = reportedKinds[layout.Kind]
+		}
+		if uniform = cmp.Or(uniform, kind); uniform != kind || layout != nil && namesPayer(protocol, layout) {
+			return 0, false
+		}
+	}
+	return uniform, true
+}
+
+// findLayout returns nil for an event that c does not list.
+func (c Chain) findLayout(contract common.Address, topic0 common.Hash) (*Protocol, *EventLayout) {
+	protocol := c.FindProtocol(contract)
+	for i := 0; protocol != nil && i < len(protocol.Events); i++ {
+		if protocol.Events[i].Topic0 == topic0 {
+			return protocol, &protocol.Events[i]
+		}
+	}
+	return nil, nil
+}
+
+// namesPayer reports whether an event can have EVENT_MARK_THIRD_PARTY_PAYMENT.
+func namesPayer(protocol *Protocol, layout *EventLayout) bool {
+	return protocol.Name == "compound-v2" && layout.Kind == Repay
 }
 
 func findMark(protocol *Protocol, layout *EventLayout, event *ledger.Event) bcrv1.EventMark {
@@ -46,7 +77,7 @@ func findMark(protocol *Protocol, layout *EventLayout, event *ledger.Event) bcrv
 	}
 	switch {
 	// Each liquidation emits RepayBorrow with the liquidator as the payer, and a borrower cannot be their own liquidator.
-	case protocol.Name == "compound-v2" && layout.Kind == Repay && !isBorrowerIn(claim.Data0):
+	case namesPayer(protocol, layout) && !isBorrowerIn(claim.Data0):
 		return bcrv1.EventMark_EVENT_MARK_THIRD_PARTY_PAYMENT
 	case protocol.Name == "crvusd" && layout.Kind == Liquidation && isBorrowerIn(claim.Topic1):
 		return bcrv1.EventMark_EVENT_MARK_SELF_LIQUIDATION

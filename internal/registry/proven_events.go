@@ -24,16 +24,25 @@ func (r *reader) getMatchIndex() matchindex.Index {
 	return matchindex.Index{Tables: &r.tables, IsRevoked: r.settings.IsRevoked}
 }
 
-// MayHaveEvent reports false only if the wallet has no proven event that matches query. It reads no table.
-func (w *WalletReader) MayHaveEvent(query EventQuery) (bool, error) {
+// mayHaveEvent reports false only if the wallet has no proven event that matches query. It reads no table.
+func (w *WalletReader) mayHaveEvent(query EventQuery) (bool, error) {
 	row, err := w.loadRow()
 	return err == nil && query.MayMatch(row.TopicFilter), err
+}
+
+// NarrowQuery returns the part of query that can match a proven event of the wallet. It is empty if none does, and valid only
+// for that wallet in this view.
+func (w *WalletReader) NarrowQuery(query EventQuery) (EventQuery, error) {
+	if mayMatch, err := w.mayHaveEvent(query); !mayMatch {
+		return nil, err
+	}
+	return w.view.getMatchIndex().NarrowQuery(&w.keys, w.wallet, query)
 }
 
 // FindEvent returns the latest indexed event of the wallet that matches query at or after firstHeight, or nil. A seal indexes
 // only its last matches, so with hasRevokedMatch a later event may be among the other members. Package provenset finds those.
 func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
-	if mayMatch, err := w.MayHaveEvent(query); !mayMatch {
+	if mayMatch, err := w.mayHaveEvent(query); !mayMatch {
 		return nil, false, err
 	}
 	index := w.view.getMatchIndex()

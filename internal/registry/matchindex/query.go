@@ -22,6 +22,9 @@ type queryKind struct {
 	key       []byte
 	slots     claim.SlotMask
 	topicBits uint64
+	// If isRetained, matches has all that are not revoked. Only NarrowQuery sets them.
+	isRetained bool
+	matches    []Match
 }
 
 // NewQuery returns the query for the events that filter matches.
@@ -113,6 +116,16 @@ func (x Index) IsLatest(wallet common.Address, event *ledger.Event) (bool, error
 
 // ListMatches returns the first maxCount unrevoked matches of wallet for query, from the height and log index of start through throughHeight.
 func (x Index) ListMatches(wallet common.Address, query Query, start ledger.Position, throughHeight uint64, maxCount int) (matches []Match, _ error) {
+	if !slices.ContainsFunc(query, func(kind queryKind) bool { return !kind.isRetained }) {
+		for _, kind := range query {
+			matches = append(matches, kind.matches...)
+		}
+		matches = slices.DeleteFunc(matches, func(match Match) bool {
+			return compareMatches(match, Match{Position: start}) < 0 || match.Position.Height > throughHeight
+		})
+		slices.SortFunc(matches, compareMatches)
+		return matches[:min(len(matches), maxCount)], nil
+	}
 	header := keyspace.MatchSection.AppendKey(nil, wallet)
 	iterator, err := x.Tables.Source.NewIter(&pebble.IterOptions{LowerBound: header, UpperBound: (keyspace.MatchSection + 1).AppendKey(nil, wallet)})
 	if err != nil {

@@ -20,6 +20,8 @@ type Query struct {
 	Filter *claim.Filter
 	// EventQuery is the result of registry.NewEventQuery for Filter.
 	EventQuery registry.EventQuery
+	// IsNarrowed reports that EventQuery is a result of WalletReader.NarrowQuery instead, and not empty.
+	IsNarrowed bool
 	// Ranges ascend, and do not overlap.
 	Ranges   []claim.Range
 	MaxCount int
@@ -79,8 +81,8 @@ func runSearch[T any](set *Set, view *registry.View, query *Query, describe func
 // mayHaveEvents answers most queries with one lookup. The state indexes a claim's last member of each kind, so a wallet without a
 // match from some height on has no proven event there.
 func mayHaveEvents(view *registry.View, query *Query) (bool, error) {
-	if len(query.Ranges) == 0 {
-		return false, nil
+	if len(query.Ranges) == 0 || query.IsNarrowed {
+		return len(query.Ranges) > 0, nil
 	}
 	reader, err := view.NewWalletReader()
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/provenset"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -122,23 +123,40 @@ func (s *summarizer) getTimestamp(ctx context.Context, height uint64) (_ uint64,
 
 // tallyEvents counts the proven events of wallet, which is selected, from the policy's first height.
 func (s *summarizer) tallyEvents(ctx context.Context, wallet common.Address) (tallies heightTallies, _ error) {
-	if mayMatch, err := s.reader.MayHaveEvent(s.query); !mayMatch {
+	narrowed, err := s.reader.NarrowQuery(s.query)
+	if len(narrowed) == 0 || err != nil {
 		return tallies, err
 	}
-	chain := policy.Chain(s.view.Source().ChainID)
-	remaining := claim.Range{From: claim.Bound{Height: s.policy.FirstHeight}, End: claim.Bound{Height: s.getEndHeight()}}
+	query := s.newProvenQuery(ctx, wallet, s.policy.Filter, countBatchSize,
+		claim.Range{From: claim.Bound{Height: s.policy.FirstHeight}, End: claim.Bound{Height: s.getEndHeight()}})
+	query.EventQuery, query.IsNarrowed = narrowed, true
 	for {
-		events, err := s.proven.ListEvents(s.view, s.newProvenQuery(ctx, wallet, s.policy.Filter, countBatchSize, remaining))
-		for i := range events {
-			kind, mark := chain.ClassifyEvent(&events[i])
-			tallies[kind].addEvent(events[i].Height, policy.IsCounted(mark))
-		}
-		if len(events) < countBatchSize {
+		positions, err := s.tallyBatch(query, &tallies)
+		if len(positions) < countBatchSize || err != nil {
 			return tallies, err
 		}
-		last := &events[len(events)-1]
-		remaining.From = claim.Bound{Height: last.Height, LogIndex: last.LogIndex + 1}
+		last := positions[len(positions)-1]
+		query.Ranges[0].From = claim.Bound{Height: last.Height, LogIndex: last.LogIndex + 1}
 	}
+}
+
+// tallyBatch adds the events of query to tallies, and returns their positions. It loads the events only if they can differ in how they count.
+func (s *summarizer) tallyBatch(query *provenset.Query, tallies *heightTallies) (positions []claim.Bound, err error) {
+	chain := policy.Chain(s.view.Source().ChainID)
+	if kind, isUniform := chain.FindUniformKind(query.EventQuery.ListKinds); isUniform {
+		positions, err = s.proven.ListPositions(s.view, query)
+		for _, position := range positions {
+			tallies[kind].addEvent(position.Height, true)
+		}
+		return positions, err
+	}
+	events, err := s.proven.ListEvents(s.view, query)
+	for i := range events {
+		kind, mark := chain.ClassifyEvent(&events[i])
+		tallies[kind].addEvent(events[i].Height, policy.IsCounted(mark))
+		positions = append(positions, claim.Bound{Height: events[i].Height, LogIndex: events[i].LogIndex})
+	}
+	return positions, err
 }
 
 // addEvent adds an event that does not precede the earlier ones.

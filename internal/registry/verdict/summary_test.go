@@ -117,11 +117,30 @@ func TestSummaryWithoutNeededMembersFails(t *testing.T) {
 	for range 3 {
 		state.AddBlocks(1, liquidation)
 	}
-	state.Seal(state.NewClaim(0, 2))
+	wider, other := state.NewClaim(0, 2), registrytest.Liquidation
+	other.Contract[0]++
+	wider.Filter = state.NewFilter(registrytest.Liquidation, other) // Its positions do not tell which members match.
+	state.Seal(wider)
 	evaluator := useChainTimes(verdict.NewEvaluator(func(context.Context, registry.Body) (claim.Members, error) {
 		return claim.Members{}, apierror.New(apierror.Unavailable, "the archive is down")
 	}), state)
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 2}
 	_, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), registrytest.Borrower)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
+func TestSummaryCountsMoreEventsThanOneQueryHolds(t *testing.T) {
+	const blockCount, eventsPerBlock = 170, 100
+	state := registrytest.New(t)
+	state.AddSeries(0)
+	for range blockCount {
+		state.AddBlocks(1, slices.Repeat([]ledger.Event{liquidation}, eventsPerBlock)...)
+	}
+	state.Seal(state.NewClaim(0, 99))
+	state.Seal(state.NewSeriesClaim(0, 29))
+	state.Seal(state.NewClaim(80, blockCount-1))
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: blockCount - 1}
+	summaries, err := useChainTimes(verdict.NewEvaluator(loadInlineMembers), state).Summarize(t.Context(), state.View(), required, time.Now(), registrytest.Borrower)
+	require.NoError(t, err)
+	require.EqualValues(t, blockCount*eventsPerBlock, summary.ComputeTotal(summaries[0].GetTallies()).GetCount())
 }
