@@ -18,6 +18,7 @@ const auditViolationExitCode = 2
 
 func newAuditCommand() *cobra.Command {
 	var flags clusterFlags
+	var dataDirectory string
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Check a running registry's balances, settlements, bodies and replicas",
@@ -26,7 +27,7 @@ func newAuditCommand() *cobra.Command {
 			"The exit code is 0 without a violation, 2 with one, and 1 if the audit could not be completed.",
 		Args: cobra.NoArgs,
 		RunE: flags.forEachChain(func(command *cobra.Command, flags *clusterFlags, _ []string) (err error) {
-			config := audit.Config{ReportProgress: progress.NewLogger("auditing")}
+			config := audit.Config{DataDirectory: dataDirectory, ReportProgress: progress.NewLogger("auditing")}
 			if config.Client, err = flags.getClientConfig(); err != nil {
 				return err
 			}
@@ -54,6 +55,7 @@ func newAuditCommand() *cobra.Command {
 		}),
 	}
 	flags.bindFlags(command)
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "`directory` of the checkpoints from which the next audit continues (default: start at genesis)")
 	return command
 }
 

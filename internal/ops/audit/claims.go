@@ -33,10 +33,14 @@ func requireIndex(decision *bcrv1.Decision) *bcrv1.Consistency {
 // claimCheck returns a violation of decision by the stored claim that it concerns.
 type claimCheck func(ctx context.Context, decision *bcrv1.Decision, stored *bcrv1.GetClaimResponse) error
 
-// startClaimCheck fetches a claim and checks it in the background. If no replica answers, it aborts the audit,
+// startClaimCheck fetches the claim of a seal or a refutation and checks it in the background. If no replica answers, it aborts the audit,
 // because an outage is not a violation.
-func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision, claimID string, check claimCheck) {
-	a.claimCheckers.Go(func() error {
+func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision) {
+	claimID, check := decision.GetSeal().GetClaimId(), claimCheck(a.checkBody)
+	if decision.GetSettlement() != nil {
+		claimID, check = decision.GetSettlement().GetClaimId(), a.checkRefutation
+	}
+	a.startCheck(func() error {
 		request := &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID, IncludePositions: true}
 		stored, readErr := a.registry.GetClaim(ctx, request)
 		err := readErr
@@ -53,7 +57,12 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision,
 		if errors.Is(err, errNoAnswer) {
 			return err
 		}
-		a.addViolation(decision.GetCursor().GetCommitIndex(), err)
+		if err != nil {
+			a.addViolation(decision.GetCursor().GetCommitIndex(), err)
+			a.violationsMutex.Lock()
+			defer a.violationsMutex.Unlock()
+			a.failedDecisions = append(a.failedDecisions, decision)
+		}
 		return nil
 	})
 }

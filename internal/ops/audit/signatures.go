@@ -16,18 +16,18 @@ func (a *auditor) startSignatureCheck(decision *bcrv1.Decision) {
 	if decision.GetTransfer() != nil {
 		verify, signatureText = verifyTransferSignature, decision.GetTransfer().GetSignature()
 	}
-	if signatureText == "" && !a.hasSeenSignature {
-		a.report.UnsignedCount++
+	if signatureText == "" && !a.replay.HasSeenSignature {
+		a.replay.UnsignedCount++
 		return
 	}
-	a.hasSeenSignature = true
-	a.claimCheckers.Go(func() error {
+	a.replay.HasSeenSignature = true
+	a.startCheck(func() error {
 		signature, err := claim.ParseSignature(signatureText)
 		if err == nil {
 			err = verify(decision, signature)
 		}
-		if cursor := decision.GetCursor(); err != nil {
-			a.addViolation(cursor.GetCommitIndex(), fmt.Errorf("decision %d lacks its account's signature: %w", cursor.GetOrdinal(), err))
+		if err != nil {
+			a.addFeedViolation(decision, fmt.Errorf("lacks its account's signature: %w", err))
 		}
 		return nil
 	})
