@@ -51,7 +51,7 @@ const (
 	// bytes at minWriteBytesPerSecond.
 	minWriteTimeout, minWriteBytesPerSecond = time.Second, 4 << 20
 	// maxAttemptCount lets a long upload or restore outlast a failed request.
-	maxAttemptCount = 4
+	maxAttemptCount = 6
 )
 
 var errDamaged = errors.New("the object is damaged")
@@ -158,11 +158,11 @@ func newCodec() *codec {
 
 func (s epochStore) getPrefix() string { return fmt.Sprintf("%s%d/", epochsDirectory, s.epoch) }
 
-// repeatRequest triples timeout after each attempt, up to requestTimeout.
+// repeatRequest doubles timeout after each attempt, up to requestTimeout.
 func repeatRequest(ctx context.Context, timeout time.Duration, request func(context.Context) error) (err error) {
 	for range maxAttemptCount {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		timeout = min(3*timeout, requestTimeout)
+		timeout = min(2*timeout, requestTimeout)
 		err = request(attemptCtx)
 		if cancel(); err == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNotFound) {
 			break

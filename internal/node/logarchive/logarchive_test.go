@@ -335,6 +335,6 @@ func TestWriteWithoutAResponseIsRepeatedAfterASecond(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		}))
-		require.Equal(t, []time.Duration{0, time.Second, 4 * time.Second, 13 * time.Second}, attemptTimes)
+		require.Equal(t, []time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second, 15 * time.Second, 31 * time.Second}, attemptTimes)
 	})
 }
