@@ -88,11 +88,11 @@ func (w *Writer) isLocal(replicaID uint64) bool {
 	return w.config.Local != nil && replicaID == w.config.Transport.ID()
 }
 
-// PrefersLargePacks reports whether packs currently go to the archive, where each costs a request and an object.
+// PrefersLargePacks reports whether the registry has an archive, where each pack costs a request and an object by either route.
 func (w *Writer) PrefersLargePacks() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.router.UsesArchive(w.getTime())
+	return w.router.HasArchive()
 }
 
 // StorePack returns once the pack of entries is durable, and sets their offsets. An error is a retryable refusal.

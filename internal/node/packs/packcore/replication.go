@@ -31,7 +31,8 @@ type Placement struct {
 	ConfigurationIndex, KeepUntilIndex statemachine.CommitIndex
 	VoterIDs                           []uint64
 	LeaderID                           uint64
-	// ArchiveURL is set if the operator allows packs that only the archive holds. ArchiveIndex is then its registry.Archive.URLIndex.
+	// ArchiveURL is set if the operator allows packs that only the archive holds. ArchiveIndex is the registry.Archive.URLIndex
+	// of any archive.
 	ArchiveURL   string
 	ArchiveIndex statemachine.CommitIndex
 }
@@ -41,10 +42,10 @@ type Placement struct {
 func NewPlacement(status core.Status, archive registry.Archive) Placement {
 	placement := Placement{
 		Term: status.AppliedTerm, ConfigurationIndex: statemachine.CommitIndex(status.Membership.Index), KeepUntilIndex: status.AppliedIndex + retentionEntryCount,
-		VoterIDs: status.Membership.GetVoters(), LeaderID: status.LeaderID,
+		VoterIDs: status.Membership.GetVoters(), LeaderID: status.LeaderID, ArchiveIndex: archive.URLIndex,
 	}
 	if archive.AllowsEviction {
-		placement.ArchiveURL, placement.ArchiveIndex = archive.URL, archive.URLIndex
+		placement.ArchiveURL = archive.URL
 	}
 	return placement
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
+	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 var fiveVoters = Placement{VoterIDs: []uint64{1, 2, 3, 4, 5}, LeaderID: 2}
@@ -66,6 +68,16 @@ func TestOnlySustainedLoadGoesToTheArchive(t *testing.T) {
 	require.Equal(t, RouteReplicas, router.SelectRoute(8*rateWindow, evicting, 1), "after an idle window")
 }
 
+func TestArchiveWithoutEvictionIsKnownButGetsNoPack(t *testing.T) {
+	var router Router
+	for _, archive := range []registry.Archive{{URL: "s3://bucket", URLIndex: 7}, {}} {
+		for window := range time.Duration(3) {
+			require.Equal(t, RouteReplicas, router.SelectRoute(window*rateWindow, NewPlacement(core.Status{}, archive), minWindowBytes))
+		}
+		require.Equal(t, archive.URL != "", router.HasArchive())
+	}
+}
+
 func TestRepeatedFailuresBypassTheArchiveUntilAProbeSucceeds(t *testing.T) {
 	var router Router
 	now := time.Duration(0)
@@ -84,7 +96,6 @@ func TestRepeatedFailuresBypassTheArchiveUntilAProbeSucceeds(t *testing.T) {
 		require.Equal(t, RouteReplicas, selectRoute(probeInterval/2))
 		require.False(t, router.RecordResult(io.EOF))
 	}
-	require.False(t, router.UsesArchive(now))
 	require.False(t, router.RecordResult(nil))
 	require.Equal(t, RouteArchive, selectRoute(0))
 }

@@ -25,7 +25,7 @@ const (
 // its latency and an object for each, so it gets them only under load. A pack that bypasses a failed archive must reach it later
 // through a replica, so the bypass ends at the first success. The zero value is ready. It is not safe for concurrent use.
 type Router struct {
-	isAllowed bool
+	hasArchive, isAllowed bool
 	// window counts the rateWindows since time 0.
 	window        int64
 	windowBytes   int
@@ -34,25 +34,24 @@ type Router struct {
 	nextProbeTime time.Duration
 }
 
-func (r *Router) prefersArchive(now time.Duration) bool {
+func (r *Router) advanceWindow(now time.Duration) {
 	if window := int64(now / rateWindow); window != r.window {
 		r.isLoaded = window == r.window+1 && (r.windowBytes >= minWindowBytes || r.isLoaded && r.windowBytes >= minWindowBytes/4)
 		r.window, r.windowBytes = window, 0
 	}
-	return r.isAllowed && r.isLoaded
 }
 
-// UsesArchive reports whether the next pack will probably have RouteArchive.
-func (r *Router) UsesArchive(now time.Duration) bool {
-	return r.prefersArchive(now) && r.failureCount < maxArchiveFailures
-}
+// HasArchive reports whether the registry had an archive at the last pack.
+func (r *Router) HasArchive() bool { return r.hasArchive }
 
 // SelectRoute returns the route of a pack of byteCount. RecordResult must follow each write to the archive.
 func (r *Router) SelectRoute(now time.Duration, placement Placement, byteCount int) (route Route) {
-	r.isAllowed = placement.ArchiveURL != ""
-	if r.UsesArchive(now) {
+	r.hasArchive, r.isAllowed = placement.ArchiveIndex != 0, placement.ArchiveURL != ""
+	switch r.advanceWindow(now); {
+	case !r.isAllowed || !r.isLoaded:
+	case r.failureCount < maxArchiveFailures:
 		route = RouteArchive
-	} else if r.prefersArchive(now) && now >= r.nextProbeTime {
+	case now >= r.nextProbeTime:
 		route, r.nextProbeTime = RouteProbe, now+probeInterval
 	}
 	r.windowBytes += byteCount
