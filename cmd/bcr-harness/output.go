@@ -59,6 +59,10 @@ func printReport(output io.Writer, report *harness.Report) {
 			surge.SentPerSecond, surge.SealedPerSecond, 100*surge.ClockRate, surge.FailedVerdictCount, surge.RecoveryMs)
 		printLatency(output, "verdict in the surge", surge.VerdictLatency)
 	}
+	if archive := report.Archive; archive != nil {
+		fmt.Fprintf(output, "archive\t%.1f%% of the gateways' pack bytes went straight to it; it caught up %.0f ms after the faults\n", 100*archive.DirectShare, archive.RecoveryMs)
+		printLatency(output, "archive", archive.Delay)
+	}
 	if book := report.Book; book != nil {
 		printLatency(output, "liquidation", book.LiquidationLatency)
 		fmt.Fprintf(output, "book\t%.2f series claims for a checkpoint, %.2f%% CLEAN on never-liquidated wallets\n", book.SeriesClaimsPerCheckpoint, 100*book.CleanShare)

@@ -61,7 +61,7 @@ func (h *Harness) openCluster(ctx context.Context, target *cluster, config *work
 		err = target.connectClients()
 	}
 	if err == nil && h.options.ArchiveURL != "" {
-		err = target.setArchive(ctx, h.options.ArchiveURL)
+		err = target.setArchive(ctx, h.options.ArchiveURL, config.Faults != nil && target.book == nil)
 	}
 	if err == nil {
 		err = target.waitForWatchers(ctx)
@@ -83,9 +83,12 @@ func (c *cluster) connectClients() error {
 	return err
 }
 
-func (c *cluster) setArchive(ctx context.Context, url string) error {
+func (c *cluster) setArchive(ctx context.Context, url string, hasFaults bool) error {
 	if c.local == nil {
 		return errors.New("the harness cannot set the archive of a running cluster: use bcr cluster set-archive")
+	}
+	if hasFaults {
+		url = c.injector.ProxyArchive(url)
 	}
 	token, err := provision.ReadOperatorToken(c.local.Layout.OperatorTokenPath())
 	if err == nil {

@@ -105,6 +105,8 @@ type definition struct {
 	needsReadyCluster bool
 	// targetsKeepers means that the targets are keepers, and that the fault may overlap any fault of the replicas.
 	targetsKeepers bool
+	// targetsArchive means that the cluster needs an archive on an S3 server. Such a kind is drawn only if Config.Kinds names it.
+	targetsArchive bool
 	// needsHosts means that every replica must have a host with every role. Such a kind is drawn only if Config.Kinds names it.
 	needsHosts bool
 }
@@ -148,6 +150,15 @@ var (
 		HostKill:  {inject: (*fault).killHosts, targets: hostTargets, needsHosts: true},
 		HostPause: {inject: (*fault).pauseHosts, targets: hostTargets, needsHosts: true},
 
+		ArchiveDown:           {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveSilent:         {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveSlow:           {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveFull:           {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveLostResponses:  {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveDamagedObjects: {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveDamagedWrites:  {inject: (*fault).holdOnArchive, targets: wholeCluster, targetsArchive: true},
+		ArchiveRestore:        {inject: (*fault).runSuccessor, targets: wholeCluster, targetsArchive: true},
+
 		KeeperKill:     {inject: (*fault).killKeepers, targets: keeperTargets, targetsKeepers: true},
 		KeeperPause:    {inject: (*fault).pauseKeepers, targets: keeperTargets, targetsKeepers: true},
 		KeeperUnfunded: {inject: (*fault).withdrawKeeperFunds, targets: keeperTargets, targetsKeepers: true},
@@ -156,7 +167,7 @@ var (
 	}
 )
 
-// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of keepers and hosts, and optionalKinds.
+// ListKinds returns the kinds that this executable supports, in alphabetical order, except those of keepers, hosts and the archive, and optionalKinds.
 func ListKinds() []Kind { return listSupportedKinds(false) }
 
 // ListKeeperKinds returns the kinds whose targets are keepers, in alphabetical order.
@@ -164,7 +175,8 @@ func ListKeeperKinds() []Kind { return listSupportedKinds(true) }
 
 func listSupportedKinds(targetsKeepers bool) []Kind {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(definitions)), func(kind Kind) bool {
-		return definitions[kind].targetsKeepers != targetsKeepers || definitions[kind].needsHosts || slices.Contains(optionalKinds, kind) || (kind == ClockOffset && !faultnode.SupportsClockOffset)
+		return definitions[kind].targetsKeepers != targetsKeepers || definitions[kind].needsHosts || definitions[kind].targetsArchive ||
+			slices.Contains(optionalKinds, kind) || (kind == ClockOffset && !faultnode.SupportsClockOffset)
 	})
 }
 
@@ -191,7 +203,7 @@ type Step struct {
 	Target     Target `json:"target,omitempty"`
 	AtMs       int    `json:"at_ms"`
 	DurationMs int    `json:"duration_ms"`
-	// RoundTripMs is the delay that a Delay fault adds. The default is random.
+	// RoundTripMs is the delay that a Delay fault adds, and the longest that ArchiveSlow adds. The default is random.
 	RoundTripMs int `json:"round_trip_ms,omitempty"`
 	// RankGroups replaces Target, so that steps can refer to the same replicas. Rank 0 is the leader at the start of the run, and the
 	// other replicas follow in the order of their ids. The first group has the targets. With further groups, a Partition or a Delay
@@ -223,7 +235,7 @@ func (c Config) validateFields() error {
 	if c.MaxKeeperDurationMs != 0 && c.MaxKeeperDurationMs < c.MinDurationMs {
 		return errors.New("expected max_keeper_duration_ms to be 0 or at least min_duration_ms")
 	}
-	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds(), listHostKinds(), optionalKinds)
+	supportedKinds := slices.Concat(ListKinds(), ListKeeperKinds(), listHostKinds(), listArchiveKinds(), optionalKinds)
 	for _, kind := range c.listUsedKinds() {
 		if !slices.Contains(supportedKinds, kind) {
 			return fmt.Errorf("kind %q is not one of %v (%s needs scripts/build-harness)", kind, supportedKinds, ClockOffset)

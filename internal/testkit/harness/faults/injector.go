@@ -32,6 +32,8 @@ type Injector struct {
 	needsFaultNode bool
 	// sourceProxy is nil unless a fault needs it.
 	sourceProxy *sourceProxy
+	// archive is nil unless ProxyArchive has started it.
+	archive *archiveProxy
 	// attestors is empty unless StartAttestors has started any.
 	attestors []*faultyAttestor
 	// rankedReplicas is indexed by the ranks of Step.RankGroups. It is empty unless a step has any.
@@ -40,6 +42,8 @@ type Injector struct {
 	mutex      sync.Mutex
 	conditions map[uint64]faultnode.Conditions // by replica id
 	records    []Record
+	// successor is that of the last ArchiveRestore, or nil.
+	successor *restoredCluster
 }
 
 // NewInjector validates config. harnessBinary is the path of bcr-harness.
@@ -60,10 +64,13 @@ func NewInjector(config Config, seed uint64, harnessBinary string) (*Injector, e
 	return injector, nil
 }
 
-// Close stops the attestors, and the server that the keepers use as their source. Call it after the cluster has stopped.
+// Close stops the attestors, the archive's proxy, and the server that the keepers use as their source. Call it after the cluster has stopped.
 func (i *Injector) Close() {
 	for _, running := range i.attestors {
 		running.stop()
+	}
+	if i.archive != nil {
+		i.archive.close()
 	}
 	if i.sourceProxy != nil && i.sourceProxy.server != nil {
 		i.sourceProxy.server.Close()
@@ -184,11 +191,16 @@ func (i *Injector) runFault(ctx context.Context, next *fault) error {
 		}
 		return nil
 	}
+	if kind.targetsArchive && i.archive == nil {
+		return errors.New("it needs --archive with an s3:// URL that has an endpoint")
+	}
 	if err := checkCluster(); err != nil {
 		return fmt.Errorf("before the fault: %w", err)
 	}
 	if target := cmp.Or(next.step.Target, kind.targets[0]); kind.targetsKeepers {
 		next.selectKeepers(target)
+	} else if kind.targetsArchive {
+		next.targets = nil
 	} else if len(next.step.RankGroups) > 0 {
 		next.selectGroups()
 	} else if err := next.selectTargets(ctx, target); err != nil {
