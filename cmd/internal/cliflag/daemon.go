@@ -24,6 +24,6 @@ func BindNode(flags *pflag.FlagSet, config *node.Config) {
 	BindListener(flags, &config.Listener, "")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "`host:port` to listen on for peers, in place of the replica's peer address")
 	flags.IntVar(&config.UploadMemoryBytes, "upload-memory-bytes", node.DefaultUploadMemoryBytes, "memory for claims in progress; further claims are refused")
-	flags.Uint64Var(&config.PackCacheBytes, "pack-cache-bytes", node.DefaultPackCacheBytes, "disk space for packs, beyond which the oldest are evicted if the archive allows that")
+	flags.Uint64Var(&config.PackCacheBytes, "pack-cache-bytes", node.DefaultPackCacheBytes, "disk space for packs, beyond which the oldest are evicted if the archive allows that; evicted positions take a quarter as much again")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "silence from the leader that starts an election")
 }
