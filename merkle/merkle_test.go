@@ -159,7 +159,7 @@ func requireGroupProofs(t *testing.T, size treehash.GroupSize) {
 	var prover treehash.GroupProver
 	for _, maxIndexCount := range []int{200, 1, 3} {
 		var trees []treehash.PartialTree
-		var knownLeaves, expectedTops []common.Hash
+		var knownLeaves, expectedRoots []common.Hash
 		var expectedProofs []byte
 		for leafCount := 1; leafCount <= 200; leafCount++ {
 			tree, leaves := buildTree(leafCount)
@@ -170,16 +170,15 @@ func requireGroupProofs(t *testing.T, size treehash.GroupSize) {
 			slices.Sort(indexes)
 			for leafIndex, leaf := range leaves {
 				if slices.ContainsFunc(indexes, func(index uint32) bool { return int(index)/int(size) == leafIndex/int(size) }) {
-					if knownLeaves = append(knownLeaves, leaf); leafIndex%int(size) == 0 {
-						expectedTops = append(expectedTops, tree.GetGroupTops(size)[leafIndex/int(size)])
-					}
+					knownLeaves = append(knownLeaves, leaf)
 				}
 			}
-			trees = append(trees, treehash.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes, UpperNodes: tree.GetUpperNodes(size)})
+			trees = append(trees, treehash.PartialTree{LeafCount: uint32(leafCount), Indexes: indexes, Differences: tree.AppendDifferences(nil, size)})
+			expectedRoots = append(expectedRoots, tree.Root())
 			expectedProofs = tree.AppendMultiproof(expectedProofs, indexes)
 		}
-		proofs, tops := prover.AppendMultiproofs(nil, size, trees, knownLeaves)
-		require.Equal(t, expectedTops, tops)
+		proofs, roots := prover.AppendMultiproofs(nil, size, trees, knownLeaves)
+		require.Equal(t, expectedRoots, roots)
 		require.Equal(t, expectedProofs, proofs)
 	}
 }

@@ -54,16 +54,13 @@ func (t *Tree) visitSiblings(indexes []uint32, visit func(*common.Hash)) {
 	treehash.VisitSiblings(t.leafCount, indexes, func(depth, index int) { visit(&t.nodes[t.levelStarts[depth]+index]) })
 }
 
-// GetGroupTops returns the top node of each group. The result is valid until the next call of Build.
-func (t *Tree) GetGroupTops(size treehash.GroupSize) []common.Hash {
-	if groupCount := size.CountGroups(t.leafCount); groupCount > 1 {
-		return t.GetUpperNodes(size)[:groupCount]
+// AppendDifferences appends the result of treehash.SetDifference for each two siblings, level by level from that of the groups upward.
+func (t *Tree) AppendDifferences(dst []common.Hash, size treehash.GroupSize) []common.Hash {
+	for depth, width := size.GetDepth(), size.CountGroups(t.leafCount); width > 1; depth, width = depth+1, (width+1)/2 {
+		for level := t.nodes[t.levelStarts[depth]:][:width]; len(level) > 1; level = level[2:] {
+			dst = append(dst, common.Hash{})
+			treehash.SetDifference(&dst[len(dst)-1], &level[0], &level[1])
+		}
 	}
-	return t.nodes[max(len(t.nodes)-1, 0):]
-}
-
-// GetUpperNodes returns the levels from that of the groups upward, without the top node. The result is valid until the next call of Build.
-func (t *Tree) GetUpperNodes(size treehash.GroupSize) []common.Hash {
-	end := max(len(t.nodes)-1, 0)
-	return t.nodes[end-size.CountUpperNodes(t.leafCount) : end]
+	return dst
 }

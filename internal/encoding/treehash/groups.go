@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -17,142 +18,123 @@ func (s GroupSize) GetDepth() int { return bits.TrailingZeros(uint(s)) }
 // CountGroups returns the number of groups in a tree of leafCount leaves.
 func (s GroupSize) CountGroups(leafCount int) int { return (leafCount + int(s) - 1) >> s.GetDepth() }
 
-// CountUpperNodes returns the length of PartialTree.UpperNodes.
-func (s GroupSize) CountUpperNodes(leafCount int) (nodeCount int) {
-	for width := s.CountGroups(leafCount); width > 1; width = (width + 1) / 2 {
-		nodeCount += width
-	}
-	return nodeCount
-}
-
-// PartialTree is a tree of which a prover knows the upper nodes, and the leaves of only the groups that hold Indexes.
+// PartialTree is a tree of which a prover knows the differences, and the leaves of only the groups that hold Indexes.
 type PartialTree struct {
 	LeafCount uint32
 	// Indexes are those of the leaves to prove. There is at least one, and they are ascending and below LeafCount.
 	Indexes []uint32
-	// UpperNodes concatenates the levels from that of the groups upward, without the top node.
-	UpperNodes []common.Hash
+	// Differences has the XOR of each two siblings, level by level from that of the groups upward. Either one then gives the other,
+	// so this takes half the space of the nodes: one hash fewer than the tree has groups.
+	Differences []common.Hash
 }
 
-// SumPath returns a checksum of the upper nodes in the path of a group, in the tree of groupCount groups.
-func SumPath(upperNodes []common.Hash, groupCount, groupIndex int) (sum uint64) {
-	for width := groupCount; width > 1; width, groupIndex = (width+1)/2, groupIndex/2 {
-		// The last node of an odd level has no sibling. Adding the node itself saves a branch.
-		sum, upperNodes = AddToSum(sum, &upperNodes[min(groupIndex^1, width-1)]), upperNodes[width:]
-	}
-	return sum
+// SetDifference sets target to the XOR of left and right.
+func SetDifference(target, left, right *common.Hash) {
+	binary.LittleEndian.PutUint64(target[:], binary.LittleEndian.Uint64(left[:])^binary.LittleEndian.Uint64(right[:]))
+	binary.LittleEndian.PutUint64(target[8:], binary.LittleEndian.Uint64(left[8:])^binary.LittleEndian.Uint64(right[8:]))
+	binary.LittleEndian.PutUint64(target[16:], binary.LittleEndian.Uint64(left[16:])^binary.LittleEndian.Uint64(right[16:]))
+	binary.LittleEndian.PutUint64(target[24:], binary.LittleEndian.Uint64(left[24:])^binary.LittleEndian.Uint64(right[24:]))
 }
 
-// AddToSum extends a checksum, which detects accidental corruption only. Its high bits are the best. It is a stored format.
-func AddToSum(sum uint64, node *common.Hash) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
-	return (sum + binary.LittleEndian.Uint64(node[:]) + bits.RotateLeft64(binary.LittleEndian.Uint64(node[8:]), 16) +
-		bits.RotateLeft64(binary.LittleEndian.Uint64(node[16:]), 32) + bits.RotateLeft64(binary.LittleEndian.Uint64(node[24:]), 48)) * multiplier
-}
-
-// GroupProver builds the multiproofs of many partial trees together, so that independent hashes overlap.
+// GroupProver builds the multiproofs of many partial trees together. It computes their known nodes one level at a time, so that the
+// hashes of different trees share SIMD lanes. A node's sibling is the next known node, or else follows from their difference. Every
+// sibling enters its tree's root, so a right root proves the whole multiproof.
+//
 // The zero value is ready for use. It belongs to one goroutine.
 type GroupProver struct {
-	// groupIndexes and widths have an element for each group with known leaves: its index in its tree, and its leaf count.
-	groupIndexes []uint32
-	widths       []int
-	// groupEnds has the end of each tree's elements of those.
-	groupEnds []int
-	// levels[depth] concatenates that level of those groups, each padded to the width of a whole group.
-	levels [MaxDepth][]common.Hash
+	// nodes has the known nodes of the current level, by tree and index, and hashes has their values.
+	nodes  []knownNode
+	hashes []common.Hash
+	// pairs has the two children of each node of the next level, or only the left one of those at loneIndexes.
+	pairs       [][2]common.Hash
+	loneIndexes []int
+	// outputOffsets has where each tree's next sibling belongs, and tops the preimage of its root.
+	outputOffsets []int
+	tops          [][2]common.Hash
 }
 
-// AppendMultiproofs appends the multiproof of each tree, and returns the top node of each group with known leaves, which are valid
-// until the next call. leaves concatenates the known ones of trees.
-func (p *GroupProver) AppendMultiproofs(dst []byte, size GroupSize, trees []PartialTree, leaves []common.Hash) (_ []byte, groupTops []common.Hash) {
-	p.listGroups(size, trees)
-	p.buildLevels(size, leaves)
-	firstGroup := 0
-	for i, groupEnd := range p.groupEnds {
-		if len(trees[i].Indexes) == 1 {
-			dst = p.appendPath(dst, size, &trees[i], firstGroup)
-		} else {
-			dst = p.appendMultiproof(dst, size, &trees[i], firstGroup, groupEnd)
-		}
-		firstGroup = groupEnd
+type knownNode struct {
+	treeIndex, index uint32
+	// lastIndex is that of the last node of the level.
+	lastIndex uint32
+	// isProven marks an ancestor of one of Indexes. The multiproof has the siblings of those that are not marked themselves.
+	isProven bool
+}
+
+// AppendMultiproofs appends the multiproof of each tree, and returns the roots to which they lead, which are valid until the next
+// call. leaves concatenates the known ones of trees. It overwrites them.
+func (p *GroupProver) AppendMultiproofs(dst []byte, size GroupSize, trees []PartialTree, leaves []common.Hash) (_ []byte, roots []common.Hash) {
+	p.nodes, p.hashes, p.outputOffsets, p.tops = p.nodes[:0], leaves, p.outputOffsets[:0], resizeSlice(p.tops, len(trees))
+	endOffset := len(dst)
+	for i := range trees {
+		p.addLeaves(size, uint32(i), &trees[i])
+		p.outputOffsets, p.tops[i][1] = append(p.outputOffsets, endOffset), encodeLeafCount(trees[i].LeafCount)
+		endOffset += CountSiblings(int(trees[i].LeafCount), trees[i].Indexes) * common.HashLength
 	}
-	return dst, p.levels[size.GetDepth()]
+	dst, p.pairs = slices.Grow(dst, endOffset-len(dst))[:endOffset], resizeSlice(p.pairs, len(leaves))
+	for len(p.nodes) > 0 {
+		p.pairNodes(dst, trees)
+		hashPairs(p.hashes[:len(p.nodes)], flattenPairs(p.pairs[:len(p.nodes)]))
+		for _, index := range p.loneIndexes {
+			p.hashes[index] = p.pairs[index][0]
+		}
+	}
+	hashPairs(leaves[:len(trees)], flattenPairs(p.tops))
+	return dst, leaves[:len(trees)]
 }
 
-func (p *GroupProver) listGroups(size GroupSize, trees []PartialTree) {
-	p.groupIndexes, p.widths, p.groupEnds = p.groupIndexes[:0], p.widths[:0], p.groupEnds[:0]
-	depth := size.GetDepth()
-	for _, tree := range trees {
-		for i, index := range tree.Indexes {
-			if group := index >> depth; i == 0 || group != tree.Indexes[i-1]>>depth {
-				p.groupIndexes, p.widths = append(p.groupIndexes, group), append(p.widths, min(int(size), int(tree.LeafCount-group<<depth)))
+func flattenPairs(pairs [][2]common.Hash) []common.Hash {
+	return unsafe.Slice((*common.Hash)(unsafe.Pointer(unsafe.SliceData(pairs))), 2*len(pairs))
+}
+
+func (p *GroupProver) addLeaves(size GroupSize, treeIndex uint32, tree *PartialTree) {
+	var groupStart, groupEnd uint32
+	for _, index := range tree.Indexes {
+		if index >= groupEnd {
+			groupStart = index &^ uint32(size-1)
+			groupEnd = min(groupStart+uint32(size), tree.LeafCount)
+			for leafIndex := groupStart; leafIndex < groupEnd; leafIndex++ {
+				p.nodes = append(p.nodes, knownNode{treeIndex: treeIndex, index: leafIndex, lastIndex: tree.LeafCount - 1})
 			}
 		}
-		p.groupEnds = append(p.groupEnds, len(p.widths))
+		p.nodes[len(p.nodes)-int(groupEnd-index)].isProven = true
 	}
 }
 
-// buildLevels overwrites p.widths.
-func (p *GroupProver) buildLevels(size GroupSize, leaves []common.Hash) {
-	stride := int(size)
-	p.levels[0] = resizeSlice(p.levels[0], len(p.widths)*stride)
-	for i, width := range p.widths {
-		leaves = leaves[copy(p.levels[0][i*stride:], leaves[:width]):]
-	}
-	for depth := 0; stride > 1; depth, stride = depth+1, stride/2 {
-		children := p.levels[depth]
-		parents := resizeSlice(p.levels[depth+1], len(children)/2)
-		hashPairs(parents, children)
-		for i, width := range p.widths {
-			if last := i*stride + width - 1; width%2 == 1 {
-				parents[last/2] = children[last]
+// pairNodes replaces p.nodes with their parents, sets p.pairs to the children of those, and writes the level's siblings to dst.
+func (p *GroupProver) pairNodes(dst []byte, trees []PartialTree) {
+	nodes, hashes, parentCount := p.nodes, p.hashes, 0
+	p.loneIndexes = p.loneIndexes[:0]
+	for i := 0; i < len(nodes); i++ {
+		current, pair := nodes[i], &p.pairs[parentCount]
+		// Indexing by a side avoids a branch that is mispredicted half of the time.
+		siblingSide, needsSibling := ^current.index&1, true
+		switch {
+		case current.lastIndex == 0:
+			p.tops[current.treeIndex][0] = hashes[i]
+			continue
+		case current.index^1 > current.lastIndex:
+			pair[0], p.loneIndexes, needsSibling = hashes[i], append(p.loneIndexes, parentCount), false
+		case i+1 < len(nodes) && nodes[i+1].treeIndex == current.treeIndex && nodes[i+1].index == current.index^1:
+			*pair = [2]common.Hash(hashes[i:])
+			i++
+			if needsSibling = current.isProven != nodes[i].isProven; nodes[i].isProven {
+				siblingSide, current.isProven = 0, true
 			}
-			p.widths[i] = (width + 1) / 2
+		default:
+			// Each difference of a lower level has made this one narrower by a node.
+			differences := trees[current.treeIndex].Differences
+			pair[current.index&1] = hashes[i]
+			SetDifference(&pair[siblingSide], &hashes[i], &differences[len(differences)-int(current.lastIndex)+int(current.index/2)])
 		}
-		p.levels[depth+1] = parents
+		if needsSibling {
+			offset := &p.outputOffsets[current.treeIndex]
+			*(*common.Hash)(dst[*offset:]), *offset = pair[siblingSide], *offset+common.HashLength
+		}
+		current.index, current.lastIndex = current.index/2, current.lastIndex/2
+		nodes[parentCount], parentCount = current, parentCount+1
 	}
-}
-
-// appendPath is appendMultiproof for one index, which most trees have.
-func (p *GroupProver) appendPath(dst []byte, size GroupSize, tree *PartialTree, group int) []byte {
-	index, width, upperNodes := int(tree.Indexes[0]), int(tree.LeafCount), tree.UpperNodes
-	for depth, stride := 0, int(size); stride > 1; depth, stride, index, width = depth+1, stride/2, index/2, (width+1)/2 {
-		if index^1 < width {
-			dst = appendNode(dst, &p.levels[depth][group*stride|(index^1)&(stride-1)])
-		}
-	}
-	for ; width > 1; upperNodes, index, width = upperNodes[width:], index/2, (width+1)/2 {
-		if index^1 < width {
-			dst = appendNode(dst, &upperNodes[index^1])
-		}
-	}
-	return dst
-}
-
-// appendNode copies without the call that append would make.
-func appendNode(dst []byte, node *common.Hash) []byte {
-	dst = slices.Grow(dst, common.HashLength)[:len(dst)+common.HashLength]
-	copied := *node
-	*(*common.Hash)(dst[len(dst)-common.HashLength:]) = copied
-	return dst
-}
-
-// appendMultiproof appends the multiproof of tree, which has the known groups from firstGroup to groupEnd.
-func (p *GroupProver) appendMultiproof(dst []byte, size GroupSize, tree *PartialTree, firstGroup, groupEnd int) []byte {
-	groupDepth, groupIndexes := size.GetDepth(), p.groupIndexes[firstGroup:groupEnd]
-	level, levelDepth, levelWidth := tree.UpperNodes, groupDepth, size.CountGroups(int(tree.LeafCount))
-	VisitSiblings(int(tree.LeafCount), tree.Indexes, func(depth, index int) {
-		if shift := groupDepth - depth; shift > 0 {
-			group, _ := slices.BinarySearch(groupIndexes, uint32(index>>shift))
-			dst = appendNode(dst, &p.levels[depth][(firstGroup+group)<<shift|index&(1<<shift-1)])
-			return
-		}
-		for ; levelDepth < depth; levelDepth++ {
-			level, levelWidth = level[levelWidth:], (levelWidth+1)/2
-		}
-		dst = appendNode(dst, &level[index])
-	})
-	return dst
+	p.nodes = nodes[:parentCount]
 }
 
 // resizeSlice returns length elements of unspecified value, in the memory of buffer if they fit.

@@ -4,6 +4,7 @@ package treehash
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -66,12 +67,9 @@ func CountSiblings(leafCount int, indexes []uint32) (count int) {
 		VisitSiblings(leafCount, indexes, func(int, int) { count++ })
 		return count
 	}
-	for index, width := int(indexes[0]), leafCount; width > 1; index, width = index/2, (width+1)/2 {
-		if index^1 < width {
-			count++
-		}
-	}
-	return count
+	// Once the path has met that of the last leaf, it has only left siblings.
+	meetingDepth := bits.Len32(indexes[0] ^ uint32(leafCount-1))
+	return meetingDepth + bits.OnesCount32(indexes[0]>>meetingDepth)
 }
 
 // VisitSiblings visits the position of each node of the multiproof of indexes. The leaves have depth 0.

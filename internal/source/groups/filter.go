@@ -2,6 +2,7 @@ package groups
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// A filter is a Bloom filter of one word. A subject filter has bits for each subject in any slot of its events, an emitter filter
-// for each contract and topic 0, and a pair filter for each subject with the contract and topic 0 of its event.
+// A filter is a Bloom filter of one word. A subject filter has bits for each subject in any slot of its events. A group filter has
+// emitter bits in its high half for each contract with its topic 0, and pair bits in its low half for each subject with those of its event.
 
 func hashKey(key *[common.AddressLength]byte) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
@@ -27,43 +28,38 @@ func selectSubjectBits(subjectHash uint64) uint64 {
 	return selectBits(subjectHash) | selectBits(subjectHash<<18)
 }
 
-// emitterHashes has the results of hashKey for a contract and a topic 0.
-type emitterHashes struct{ contract, topic0 uint64 }
+// emitterHash identifies a contract with a topic 0.
+type emitterHash uint64
 
-func hashEmitter(contract *common.Address, topic0 *common.Hash) emitterHashes {
-	return emitterHashes{hashKey((*[common.AddressLength]byte)(contract)), hashKey((*[common.AddressLength]byte)(topic0[:]))}
+func hashEmitter(contract *common.Address, topic0 *common.Hash) emitterHash {
+	return emitterHash(hashKey((*[common.AddressLength]byte)(contract)) ^ bits.RotateLeft64(hashKey((*[common.AddressLength]byte)(topic0[:])), 1))
 }
 
-func (h emitterHashes) selectEmitterBits() uint64 {
-	return selectBits(h.contract) | selectBits(h.topic0)
+func (h emitterHash) selectEmitterBits() uint64 {
+	return (1<<(h>>59) | 1<<(h>>54%32) | 1<<(h>>49%32) | 1<<(h>>44%32)) << 32
 }
 
-func (h emitterHashes) selectPairBits(subjectHash uint64) uint32 {
-	hash := h.contract ^ h.topic0<<10 ^ subjectHash<<36
-	return 1<<(hash>>59) | 1<<(hash>>54%32)
+func (h emitterHash) selectPairBits(subjectHash uint64) uint64 {
+	hash := uint64(h)<<20 ^ subjectHash<<36
+	return 1<<(hash>>59) | 1<<(hash>>54%32) | 1<<(hash>>49%32)
 }
 
 // Query is a scope, with the filter bits of its events. It is immutable.
 type Query struct {
 	scope claim.Scope
-	// subjectBits and each pairBits are zero for a scope without a subject.
+	// subjectBits is zero for a scope without a subject.
 	subjectBits uint64
-	// emitters has an element for each contract and topic 0.
-	emitters []queryEmitter
+	// groupBits has the bits of a group filter for each contract and topic 0.
+	groupBits []uint64
 	// subjectEnd is the last 8 bytes of the subject. topicOffsets and dataOffsets have where they can be, from the first topic or data word.
 	subjectEnd                uint64
 	topicOffsets, dataOffsets []int
 }
 
-type queryEmitter struct {
-	emitterBits uint64
-	pairBits    uint32
-}
-
 // NewQuery returns the query for a valid scope.
 func NewQuery(scope claim.Scope) *Query {
 	termGroups := scope.Filter.Groups()
-	query := &Query{scope: scope, emitters: make([]queryEmitter, len(termGroups))}
+	query := &Query{scope: scope, groupBits: make([]uint64, len(termGroups))}
 	var subjectHash uint64
 	if scope.Subject != nil {
 		subjectHash = hashKey((*[common.AddressLength]byte)(scope.Subject))
@@ -73,8 +69,8 @@ func NewQuery(scope claim.Scope) *Query {
 	for i := range termGroups {
 		slots |= termGroups[i].Slots
 		emitter := hashEmitter(&termGroups[i].Contract, &termGroups[i].Topic0)
-		if query.emitters[i].emitterBits = emitter.selectEmitterBits(); scope.Subject != nil {
-			query.emitters[i].pairBits = emitter.selectPairBits(subjectHash)
+		if query.groupBits[i] = emitter.selectEmitterBits(); scope.Subject != nil {
+			query.groupBits[i] |= emitter.selectPairBits(subjectHash)
 		}
 	}
 	for slot := range slots.All() {
@@ -120,11 +116,11 @@ func (q *Query) appendCandidates(dst []candidate, size treehash.GroupSize, block
 }
 
 // findFilter returns the index of the first subject filter from firstIndex that has the query's bits, or -1.
-func (q *Query) findFilter(filters []byte, firstIndex int) int {
-	bits := q.subjectBits
-	for unread := filters[firstIndex*filterSize:]; len(unread) >= filterSize; unread = unread[filterSize:] {
-		if bits&^binary.LittleEndian.Uint64(unread) == 0 {
-			return (len(filters) - len(unread)) / filterSize
+func (q *Query) findFilter(filters []subjectFilter, firstIndex int) int {
+	subjectBits := q.subjectBits
+	for i := uint(firstIndex); i < uint(len(filters)); i++ {
+		if subjectBits&^binary.LittleEndian.Uint64(filters[i][:]) == 0 {
+			return int(i)
 		}
 	}
 	return -1
@@ -139,9 +135,9 @@ func (q *Query) overlapsGroup(height uint64, firstLogIndex, endLogIndex uint32) 
 
 // mayMatchGroup is false only if the group has no event with one of the query's contracts and topics, and with its subject.
 func (q *Query) mayMatchGroup(group *entry) bool {
-	emitterFilter, pairFilter := binary.LittleEndian.Uint64(group[:]), binary.LittleEndian.Uint32(group[pairFilterOffset:])
-	for _, emitter := range q.emitters {
-		if emitter.emitterBits&^emitterFilter|uint64(emitter.pairBits&^pairFilter) == 0 {
+	filter := binary.LittleEndian.Uint64(group[:])
+	for _, groupBits := range q.groupBits {
+		if groupBits&^filter == 0 {
 			return true
 		}
 	}

@@ -1,12 +1,12 @@
 // Package groups proves members without reading or hashing their whole blocks.
 //
-// A group is 2, 4 or 8 consecutive events. Each block has a stored table: its events root, the nodes of its tree from the groups
-// upward, Bloom filters of its events, and for each group a cursor with which the chain reads it. A proof reads only the groups
+// A group is 1, 2 or 4 consecutive events. Each block has a stored table: its events root, the differences of its tree's siblings from
+// the groups upward, Bloom filters of its events, and for each group a cursor with which the chain reads it. A proof reads only the groups
 // that may hold a member.
 //
-// A table's root is compared with the header when the table is computed. Nothing in it is trusted later: the events and siblings of
-// every proof must match a checksum of their group, and a block must have as many members as the index counts. Otherwise the table is
-// computed again from its block. journal/proving.md and journal/proving-cost.md have the alternatives.
+// A table's root is compared with the header when the table is computed. Nothing else in it is trusted: every proof must lead to that
+// root, and a block must have as many members as the index counts. Otherwise the table is computed again from its block.
+// journal/proving.md and journal/proving-cost.md have the alternatives.
 package groups
 
 import (
@@ -39,7 +39,7 @@ const BatchSize = 1 << 14
 const (
 	// formatFile holds a format. A directory without it has format 1.
 	formatFile    = "format.json"
-	formatVersion = 3
+	formatVersion = 4
 )
 
 type format struct {

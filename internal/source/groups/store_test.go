@@ -150,7 +150,7 @@ func TestProofsReadNoWholeBlock(t *testing.T) {
 
 func TestGroupsAreTheSmallestThatFit(t *testing.T) {
 	const blockCount, eventCount = 40e6, 3e9
-	for shardCount, expectedSize := range map[uint64]treehash.GroupSize{1: 8, 8: 4, 16: 2, 64: 2} {
+	for shardCount, expectedSize := range map[uint64]treehash.GroupSize{1: 4, 4: 4, 8: 2, 16: 1, 64: 1} {
 		require.Equal(t, expectedSize, groups.SelectGroupSize(blockCount/shardCount, eventCount/shardCount), "%d shards", shardCount)
 	}
 }

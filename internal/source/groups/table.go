@@ -15,35 +15,34 @@ import (
 
 // A table has these sections, with little-endian integers. They and the hash functions of filter.go are a stored format.
 //
+//	the events root
 //	event count u32
 //	a subject filter u64 for each eventsPerFilter events
 //	an entry for each group
-//	treehash.PartialTree.UpperNodes
-//	the events root
+//	treehash.PartialTree.Differences
 //
-// A proof scans the subject filters, and reads only one entry and one node of each level besides.
+// A proof scans the subject filters, and reads only one entry and one difference of each level besides.
 const (
-	filtersOffset   = 4
-	filterSize      = 8
-	eventsPerFilter = 4
+	eventCountOffset = common.HashLength
+	filtersOffset    = eventCountOffset + 4
+	filterSize       = 8
+	eventsPerFilter  = 4
 
 	// A smaller group needs fewer events read and hashed for a proof, and more disk.
-	minGroupSize, maxGroupSize treehash.GroupSize = 2, 8
+	minGroupSize, maxGroupSize treehash.GroupSize = 1, 4
 	// maxStoreBytes leaves room for the index and the headers on a disk of 25 GB, and in as much page cache.
 	maxStoreBytes = 12e9
 
-	maxTableSize = filtersOffset + ledger.MaxBlockEvents*(filterSize+entrySize+2*common.HashLength)
+	groupBytes   = entrySize + common.HashLength
+	maxTableSize = filtersOffset + ledger.MaxBlockEvents*(filterSize+groupBytes)
 )
 
-// entry describes one group: an emitter filter u64, a cursor u64, a pair filter u32, and the result of computeChecksum u32.
+type subjectFilter [filterSize]byte
+
+// entry describes one group: a group filter u64 and a cursor u64.
 type entry [entrySize]byte
 
-const cursorOffset, pairFilterOffset, checksumOffset, entrySize = 8, 16, 20, 24
-
-// computeChecksum covers all that a proof takes from a group and its table. pathSum is the result of treehash.SumPath.
-func computeChecksum(eventCount int, pathSum uint64, groupTop *common.Hash) uint32 {
-	return uint32(treehash.AddToSum(pathSum+uint64(eventCount), groupTop) >> 32)
-}
+const cursorOffset, entrySize = 8, 16
 
 // SelectGroupSize returns the size of the groups of a new store of about that many blocks and events. If eventCount is 0 because
 // it is unknown, the result takes the least disk.
@@ -61,40 +60,52 @@ func EstimateBytes(blockCount, eventCount uint64) uint64 {
 }
 
 func estimateBytes(size treehash.GroupSize, blockCount, eventCount uint64) uint64 {
-	const recordOffsetSize, groupBytes = 8, entrySize + 2*common.HashLength
-	return blockCount*(recordOffsetSize+filtersOffset+common.HashLength+groupBytes/2) + eventCount*filterSize/eventsPerFilter + eventCount*groupBytes/uint64(size)
+	const recordOffsetSize = 8
+	// A table has a difference fewer than groups, and its last group is half empty.
+	return blockCount*(recordOffsetSize+filtersOffset+groupBytes/2-common.HashLength) + eventCount*filterSize/eventsPerFilter + eventCount*groupBytes/uint64(size)
 }
 
 // table is the sections of a stored or computed table, whose memory it aliases.
 type table struct {
-	eventCount int
-	filters    []byte
-	entries    []entry
-	upperNodes []common.Hash
+	root        *common.Hash
+	eventCount  int
+	filters     []subjectFilter
+	entries     []entry
+	differences []common.Hash
 }
 
-// locateSections returns the offsets of the entries and of the nodes, and the size of the table.
-func locateSections(size treehash.GroupSize, eventCount int) (entriesOffset, nodesOffset, tableSize int) {
+// locateSections returns the offsets of the entries and of the differences, and the size of the table.
+func locateSections(size treehash.GroupSize, eventCount int) (entriesOffset, differencesOffset, tableSize int) {
+	groupCount := size.CountGroups(eventCount)
 	entriesOffset = filtersOffset + (eventCount+eventsPerFilter-1)/eventsPerFilter*filterSize
-	nodesOffset = entriesOffset + size.CountGroups(eventCount)*entrySize
-	return entriesOffset, nodesOffset, nodesOffset + (size.CountUpperNodes(eventCount)+1)*common.HashLength
+	differencesOffset = entriesOffset + groupCount*entrySize
+	return entriesOffset, differencesOffset, differencesOffset + max(groupCount-1, 0)*common.HashLength
 }
 
 func (t *table) decodeSections(size treehash.GroupSize, height uint64, encoded []byte) error {
 	if len(encoded) >= filtersOffset {
-		t.eventCount = int(binary.LittleEndian.Uint32(encoded))
-		if entriesOffset, nodesOffset, tableSize := locateSections(size, t.eventCount); len(encoded) == tableSize {
-			t.filters = encoded[filtersOffset:entriesOffset]
-			t.entries = unsafe.Slice((*entry)(encoded[entriesOffset:]), (nodesOffset-entriesOffset)/entrySize)
-			t.upperNodes = unsafe.Slice((*common.Hash)(encoded[nodesOffset:]), (tableSize-nodesOffset)/common.HashLength-1)
+		t.root, t.eventCount = (*common.Hash)(encoded), int(binary.LittleEndian.Uint32(encoded[eventCountOffset:]))
+		if entriesOffset, differencesOffset, tableSize := locateSections(size, t.eventCount); len(encoded) == tableSize {
+			t.filters = castSection[subjectFilter](encoded[filtersOffset:entriesOffset])
+			t.entries, t.differences = castSection[entry](encoded[entriesOffset:differencesOffset]), castSection[common.Hash](encoded[differencesOffset:])
 			return nil
 		}
 	}
 	return apierror.New(apierror.StorageFailure, "the table of block %d has %d bytes, which does not fit its event count", height, len(encoded))
 }
 
+func castSection[Element subjectFilter | entry | common.Hash](section []byte) []Element {
+	var element Element
+	if len(section) == 0 {
+		return nil
+	}
+	return unsafe.Slice((*Element)(unsafe.Pointer(&section[0])), len(section)/len(element))
+}
+
 // getRoot returns the events root of a table, or a wrong one if it is truncated.
-func getRoot(encoded []byte) common.Hash { return common.BytesToHash(encoded) }
+func getRoot(encoded []byte) common.Hash {
+	return common.BytesToHash(encoded[:min(len(encoded), common.HashLength)])
+}
 
 // tableEncoder is the reusable memory of encodeTable.
 type tableEncoder struct {
@@ -116,13 +127,13 @@ func (e *tableEncoder) encodeTable(chain Reader, size treehash.GroupSize, height
 	events := e.block.Events
 	_, _, tableSize := locateSections(size, len(events))
 	encoded = make([]byte, tableSize)
-	binary.LittleEndian.PutUint32(encoded, uint32(len(events)))
-	*(*common.Hash)(encoded[tableSize-common.HashLength:]) = e.tree.Root()
+	*(*common.Hash)(encoded) = e.tree.Root()
+	binary.LittleEndian.PutUint32(encoded[eventCountOffset:], uint32(len(events)))
 	var sections table
 	if err := sections.decodeSections(size, height, encoded); err != nil {
 		return nil, err
 	}
-	copy(sections.upperNodes, e.tree.GetUpperNodes(size))
+	e.tree.AppendDifferences(sections.differences[:0], size)
 	for i := range events {
 		event, target := &events[i], &sections.entries[i>>size.GetDepth()]
 		if len(event.Topics) == 0 {
@@ -133,14 +144,12 @@ func (e *tableEncoder) encodeTable(chain Reader, size treehash.GroupSize, height
 		e.matches = claim.AppendMatches(e.matches[:0], event)
 		for j := range e.matches {
 			subjectHash := hashKey((*[common.AddressLength]byte)(&e.matches[j].Subject))
-			setBits(sections.filters[i/eventsPerFilter*filterSize:], selectSubjectBits(subjectHash))
-			setBits(target[pairFilterOffset:], uint64(emitter.selectPairBits(subjectHash)))
+			setBits(sections.filters[i/eventsPerFilter][:], selectSubjectBits(subjectHash))
+			setBits(target[:], emitter.selectPairBits(subjectHash))
 		}
 	}
-	tops := e.tree.GetGroupTops(size)
 	for i, cursor := range e.cursors {
 		binary.LittleEndian.PutUint64(sections.entries[i][cursorOffset:], cursor)
-		binary.LittleEndian.PutUint32(sections.entries[i][checksumOffset:], computeChecksum(len(events), treehash.SumPath(sections.upperNodes, len(tops), i), &tops[i]))
 	}
 	return encoded, nil
 }

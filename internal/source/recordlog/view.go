@@ -20,9 +20,6 @@ const (
 	uncachedDuration = time.Second
 	// maxPrefetchBytes bounds the read of one extent, of which the caller may need only a part.
 	maxPrefetchBytes = 32 << 10
-	cacheLineSize    = 64
-	// touchedBytes is the prefix of a record that ViewRecords loads into the processor's cache.
-	touchedBytes = 4 * cacheLineSize
 )
 
 // Extent is a range of bytes within a file.
@@ -101,11 +98,9 @@ func (l *Log) ViewRecords(view *View, heights []uint64, maxSize int, visit func(
 			view.Records = append(view.Records, data[extent.Offset:][:extent.Size])
 		}
 		var sum byte
-		for offset := 0; offset < touchedBytes; offset += cacheLineSize {
-			for _, record := range view.Records {
-				if offset < len(record) {
-					sum += record[offset]
-				}
+		for _, record := range view.Records { // These loads have a loop of their own, so that their misses of the cache and the TLB overlap.
+			if len(record) > 0 {
+				sum += record[0]
 			}
 		}
 		runtime.KeepAlive(sum)

@@ -105,7 +105,7 @@ func RequireGroupsEqualBlock(t testing.TB, chain groups.Reader, height uint64, b
 	t.Helper()
 	var block ledger.Block
 	require.NoError(t, chain.ReadBlock(height, &block))
-	for _, size := range []treehash.GroupSize{2, 4, 8} {
+	for _, size := range []treehash.GroupSize{1, 2, 4} {
 		cursors, err := chain.AppendCursors(nil, &block, size)
 		require.NoError(t, err)
 		packed := block.AppendPrefix(nil)
