@@ -55,6 +55,13 @@ func (b *Builder) AddHashed(members claim.Members, leaves []common.Hash, trees [
 	}
 }
 
+// ReserveMembers makes room for memberCount more members of a typical size. Growing by steps would copy megabytes several times.
+func (b *Builder) ReserveMembers(memberCount int) {
+	const memberBytes, proofBytes = 192, 8 * common.HashLength
+	b.members, b.proofs = slices.Grow(b.members, memberCount*memberBytes), slices.Grow(b.proofs, memberCount*proofBytes)
+	b.leaves = slices.Grow(b.leaves, memberCount)
+}
+
 // Reset empties b and keeps its memory.
 func (b *Builder) Reset() {
 	b.members, b.eventCounts, b.proofs, b.leaves = b.members[:0], b.eventCounts[:0], b.proofs[:0], b.leaves[:0]

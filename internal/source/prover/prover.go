@@ -2,7 +2,9 @@
 package prover
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +23,8 @@ import (
 const (
 	// blocksPerTask bounds the time for which claim preparation holds a worker to about a millisecond.
 	blocksPerTask = 128
-	// maxSmallClaimTasks is the most tasks of a claim that does not queue behind large ones.
-	maxSmallClaimTasks = 4
+	// maxSmallClaimBlocks is the most blocks of a claim that does not queue behind large ones.
+	maxSmallClaimBlocks = 4 * blocksPerTask
 )
 
 // Prover builds proofs. It is safe for concurrent use.
@@ -36,12 +38,13 @@ type Prover struct {
 	// Workers bounds the goroutines that prove members. Omission proofs take no worker, so they never queue
 	// behind a claim.
 	Workers *semaphore.Weighted
+	// LargeClaimSlots has as many slots as Workers. Further large claims wait in order: under overload, round-robin would keep all of
+	// them in memory and finish none before its client's timeout.
+	LargeClaimSlots *semaphore.Weighted
 
-	// largeClaimMutex is held by the one large claim that is starting its tasks.
-	largeClaimMutex sync.Mutex
-	hashedBlocks    blockCache
-	// claimBuilders and taskBuilders hold *memberproof.Builder values, of the sizes that a claim and a task need.
-	claimBuilders, taskBuilders sync.Pool
+	hashedBlocks blockCache
+	// claimBuilders and partBuilders hold *memberproof.Builder values, of the sizes that a claim and a part of one need.
+	claimBuilders, partBuilders sync.Pool
 }
 
 // listLogIndexes is the argument of index.CountSplitBlocks.
@@ -98,7 +101,7 @@ func (p *Prover) ProveMemberBlocks(ctx context.Context, statement *claim.Claim, 
 	} else if len(blocks) > 0 {
 		members := takeBuilder(&p.claimBuilders)
 		defer p.claimBuilders.Put(members)
-		if err = p.proveInParallel(ctx, members, groups.NewQuery(statement.Scope), blocks); err == nil {
+		if err = p.proveBlocks(ctx, members, groups.NewQuery(statement.Scope), blocks); err == nil {
 			proof = members.BuildProof(isCompressed)
 		}
 	}
@@ -106,28 +109,55 @@ func (p *Prover) ProveMemberBlocks(ctx context.Context, statement *claim.Claim, 
 	return proof.ProvenMembers, err
 }
 
-func (p *Prover) proveInParallel(ctx context.Context, members *memberproof.Builder, query *groups.Query, heights []index.HeightCount) error {
-	if len(heights) <= blocksPerTask {
+// proveBlocks adds the members in blocks. A large claim holds one of p.LargeClaimSlots, and divides among further ones that are idle. So a
+// busy source proves each claim on its caller's goroutine, which wakes no other thread and copies no part.
+func (p *Prover) proveBlocks(ctx context.Context, members *memberproof.Builder, query *groups.Query, blocks []index.HeightCount) error {
+	if len(blocks) <= maxSmallClaimBlocks {
+		return p.proveTasks(ctx, members, query, blocks)
+	}
+	if err := p.LargeClaimSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	slotCount := 1
+	for slotCount*maxSmallClaimBlocks < len(blocks) && p.LargeClaimSlots.TryAcquire(1) {
+		slotCount++
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	provePart := func(partIndex int, part *memberproof.Builder) error {
+		defer p.LargeClaimSlots.Release(1)
+		return p.proveTasks(ctx, part, query, blocks[len(blocks)*partIndex/slotCount:len(blocks)*(partIndex+1)/slotCount])
+	}
+	laterParts := make([]*memberproof.Builder, slotCount-1)
+	for i := range laterParts {
+		laterParts[i] = takeBuilder(&p.partBuilders)
+		defer p.partBuilders.Put(laterParts[i])
+		group.Go(func() error { return provePart(1+i, laterParts[i]) })
+	}
+	firstErr := provePart(0, members)
+	if err := cmp.Or(group.Wait(), firstErr); err != nil {
+		return err
+	}
+	members.Append(laterParts...)
+	return nil
+}
+
+// proveTasks waits for a worker before each task. Workers is a FIFO queue, so a small claim waits for at most one task of each large one.
+func (p *Prover) proveTasks(ctx context.Context, members *memberproof.Builder, query *groups.Query, blocks []index.HeightCount) error {
+	members.ReserveMembers(int(index.SumCounts(blocks)))
+	for task := range slices.Chunk(blocks, blocksPerTask) {
 		if err := p.Workers.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer p.Workers.Release(1)
-		return p.Groups.ProveMembers(members, query, heights)
-	}
-	results := make([]*memberproof.Builder, (len(heights)+blocksPerTask-1)/blocksPerTask)
-	group := p.startTasks(ctx, len(results), func(taskIndex int) error {
-		remaining := heights[taskIndex*blocksPerTask:]
-		results[taskIndex] = takeBuilder(&p.taskBuilders)
-		return p.Groups.ProveMembers(results[taskIndex], query, remaining[:min(blocksPerTask, len(remaining))])
-	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	members.Append(results...)
-	for _, result := range results {
-		p.taskBuilders.Put(result)
+		if err := p.proveTask(members, query, task); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (p *Prover) proveTask(members *memberproof.Builder, query *groups.Query, blocks []index.HeightCount) error {
+	defer p.Workers.Release(1)
+	return p.Groups.ProveMembers(members, query, blocks)
 }
 
 func takeBuilder(pool *sync.Pool) *memberproof.Builder {
@@ -136,26 +166,4 @@ func takeBuilder(pool *sync.Pool) *memberproof.Builder {
 		return builder
 	}
 	return new(memberproof.Builder)
-}
-
-// startTasks waits for one worker at a time. Workers is a FIFO queue, so a small claim shares the workers
-// with a large one in round-robin order. Large claims run one after another: under overload, round-robin
-// would keep all of them in memory and finish none before its client's timeout.
-func (p *Prover) startTasks(ctx context.Context, taskCount int, runTask func(taskIndex int) error) *errgroup.Group {
-	if taskCount > maxSmallClaimTasks {
-		p.largeClaimMutex.Lock()
-		defer p.largeClaimMutex.Unlock()
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for taskIndex := range taskCount {
-		if err := p.Workers.Acquire(ctx, 1); err != nil {
-			group.Go(func() error { return err })
-			break
-		}
-		group.Go(func() error {
-			defer p.Workers.Release(1)
-			return runTask(taskIndex)
-		})
-	}
-	return group
 }

@@ -15,7 +15,7 @@ import (
 func (p *Prover) ProveHeldMembers(ctx context.Context, scope claim.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
 	members := takeBuilder(&p.claimBuilders)
 	defer p.claimBuilders.Put(members)
-	if err := p.proveInParallel(ctx, members, groups.NewQuery(scope), blocks); err != nil {
+	if err := p.proveBlocks(ctx, members, groups.NewQuery(scope), blocks); err != nil {
 		return nil, err
 	}
 	return members.CompressedMembers(), nil
@@ -23,8 +23,8 @@ func (p *Prover) ProveHeldMembers(ctx context.Context, scope claim.Scope, blocks
 
 // ProveOnCallersWorker is ProveHeldMembers for a caller that holds one of p.Workers.
 func (p *Prover) ProveOnCallersWorker(scope claim.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
-	members := takeBuilder(&p.taskBuilders)
-	defer p.taskBuilders.Put(members)
+	members := takeBuilder(&p.partBuilders)
+	defer p.partBuilders.Put(members)
 	query := groups.NewQuery(scope)
 	for task := range slices.Chunk(blocks, blocksPerTask) {
 		if err := p.Groups.ProveMembers(members, query, task); err != nil {

@@ -2,8 +2,9 @@ package server
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/multiplex"
@@ -15,7 +16,9 @@ import (
 const (
 	// maxBatchedMembers keeps each proof in a batch short, and its response small. 95% of the standard mix is below it.
 	maxBatchedMembers = 100
-	// The requests of a batch run concurrently, because they may wait for other shards.
+	// Most requests take less time than waking a thread does, so a batch starts on its handler's goroutine. After concurrencyDelay
+	// the rest run concurrently, because they may be waiting for other shards or for the disk.
+	concurrencyDelay      = 3 * time.Millisecond
 	maxConcurrentRequests = 16
 	requestBytes          = 64 << 10
 )
@@ -47,10 +50,9 @@ func serveClientBatch[Request, Response any](ctx context.Context, requests []*Re
 		return nil, err
 	}
 	responses := make([]*Response, len(requests))
-	var tasks errgroup.Group
-	tasks.SetLimit(workerCount)
-	for i := range requests {
-		tasks.Go(func() error {
+	var nextIndex atomic.Int64
+	serveRemaining := func() {
+		for i := nextIndex.Add(1) - 1; i < int64(len(requests)); i = nextIndex.Add(1) - 1 {
 			err := httpserver.RecoverPanic(func() (err error) {
 				responses[i], err = serve(requests[i])
 				return err
@@ -58,8 +60,18 @@ func serveClientBatch[Request, Response any](ctx context.Context, requests []*Re
 			if err != nil {
 				responses[i] = new(Response)
 			}
-			return nil
-		})
+		}
 	}
-	return responses, tasks.Wait()
+	var workers sync.WaitGroup
+	workers.Add(1)
+	timer := time.AfterFunc(concurrencyDelay, func() {
+		defer workers.Done()
+		for range min(workerCount-1, len(requests)-int(nextIndex.Load())) {
+			workers.Go(serveRemaining)
+		}
+	})
+	if serveRemaining(); !timer.Stop() {
+		workers.Wait()
+	}
+	return responses, nil
 }

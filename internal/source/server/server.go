@@ -70,8 +70,11 @@ func newService(served *source.Source) *service {
 		wholeIndex = &index.Monitor{Index: newDividedIndex(served, monitor)}
 	}
 	newProver := func() *prover.Prover {
-		workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
-		return &prover.Prover{Blocks: served, Headers: served.Headers, Index: wholeIndex, Groups: served.Groups, Peers: served.Peers, Workers: workers}
+		workerCount := int64(max(1, runtime.GOMAXPROCS(0)-1))
+		return &prover.Prover{
+			Blocks: served, Headers: served.Headers, Index: wholeIndex, Groups: served.Groups, Peers: served.Peers,
+			Workers: semaphore.NewWeighted(workerCount), LargeClaimSlots: semaphore.NewWeighted(workerCount),
+		}
 	}
 	return &service{source: served, monitor: monitor, wholeIndex: wholeIndex, prover: newProver(), reservedProver: newProver()}
 }

@@ -119,6 +119,9 @@ func RequireGroupsEqualBlock(t testing.TB, chain groups.Reader, height uint64, b
 
 // NewProver returns a prover of opened with a worker for each core.
 func NewProver(opened *source.Source) *prover.Prover {
-	workers := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-	return &prover.Prover{Blocks: opened.Chain, Headers: opened.Headers, Index: opened.Index, Groups: opened.Groups, Workers: workers}
+	workerCount := int64(runtime.GOMAXPROCS(0))
+	return &prover.Prover{
+		Blocks: opened.Chain, Headers: opened.Headers, Index: opened.Index, Groups: opened.Groups,
+		Workers: semaphore.NewWeighted(workerCount), LargeClaimSlots: semaphore.NewWeighted(workerCount),
+	}
 }
