@@ -172,10 +172,11 @@ func (g *generator) sendLoad(ctx context.Context, registry *client.Client) {
 	startCPUTime := readCPUTime()
 	settlements := newSettlementTracker()
 	defer load.StartTask(ctx, func(ctx context.Context) { settlements.followRegistry(ctx, registry) })()
-	sealedIndexes := make(chan int, len(g.records))
+	sealedIndexes, settledIndexes := make(chan int, len(g.records)), make(chan int, len(g.records))
 	var lenders sync.WaitGroup
+	lenders.Go(func() { settlements.forwardSettled(ctx, g.records, sealedIndexes, settledIndexes) })
 	lenders.Go(func() {
-		load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runLender(ctx, sealedIndexes, settlements) })
+		load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runLender(ctx, settledIndexes) })
 	})
 	claimIndexes := make(chan int, getChunkSize(len(g.records))) // The buffer lasts while the next chunk is taken.
 	defer load.StartTask(ctx, func(ctx context.Context) {

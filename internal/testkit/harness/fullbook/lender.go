@@ -2,6 +2,7 @@ package fullbook
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,30 +51,53 @@ func (t *settlementTracker) followRegistry(ctx context.Context, registry *client
 	}
 }
 
-// waitForSettlement reports whether the claim of record has settled before the end of ctx.
-func (t *settlementTracker) waitForSettlement(ctx context.Context, record *ClaimRecord) bool {
-	for {
-		prefix := t.latest.Load()
-		if record.Sequence < prefix.nextSequence || record.SealIndex <= prefix.sealIndex {
-			return true
-		}
+// forwardSettled sends each element of sealedIndexes to settledIndexes once its claim has settled, and then closes that. Only this
+// goroutine waits for the tracker: thousands of lenders that did would all wake up for each of its reads.
+func (t *settlementTracker) forwardSettled(ctx context.Context, records []ClaimRecord, sealedIndexes <-chan int, settledIndexes chan<- int) {
+	defer close(settledIndexes)
+	type openClaim struct {
+		claimIndex          int
+		sequence, sealIndex uint64
+	}
+	var openClaims []openClaim
+	for prefix := t.latest.Load(); sealedIndexes != nil || len(openClaims) > 0; {
 		select {
 		case <-prefix.replaced:
 		case <-ctx.Done():
-			return false
+			return
 		}
+		for isDrained := false; !isDrained; {
+			select {
+			case claimIndex, isOpen := <-sealedIndexes:
+				if !isOpen {
+					sealedIndexes = nil
+					break
+				}
+				openClaims = append(openClaims, openClaim{claimIndex, records[claimIndex].Sequence, records[claimIndex].SealIndex})
+			default:
+				isDrained = true
+			}
+		}
+		prefix = t.latest.Load()
+		openClaims = slices.DeleteFunc(openClaims, func(open openClaim) bool {
+			hasSettled := open.sequence < prefix.nextSequence || open.sealIndex <= prefix.sealIndex
+			if hasSettled {
+				settledIndexes <- open.claimIndex
+			}
+			return hasSettled
+		})
 	}
 }
 
-// runLender reads the verdict of each claim that it takes from sealedIndexes, once that has settled.
-func (g *generator) runLender(ctx context.Context, sealedIndexes <-chan int, settlements *settlementTracker) {
+// runLender reads the verdict of each claim that it takes from settledIndexes.
+func (g *generator) runLender(ctx context.Context, settledIndexes <-chan int) {
 	ctx, cancel := context.WithCancel(ctx) // The calls of different lenders then share no lock.
 	defer cancel()
-	for claimIndex := range sealedIndexes {
-		record := &g.records[claimIndex]
-		if !settlements.waitForSettlement(ctx, record) {
+	for claimIndex := range settledIndexes {
+		if ctx.Err() != nil {
 			return
 		}
+		record := &g.records[claimIndex]
 		record.VerdictStart = g.getElapsed()
 		if g.repeatCall(ctx, "verdict", claimIndex, func() error { return g.readVerdict(ctx, claimIndex, record) }) {
 			g.verdictCount.Add(1)
