@@ -16,8 +16,6 @@ const (
 	maxLaneBlocks = 8
 	// minPaddingSize is SHA-256's end marker and length.
 	minPaddingSize = 1 + 8
-	// minUsedLanes is the number of leaves from which one call of treehash.HashLanes is faster than merkle.HashLeaf on each.
-	minUsedLanes = 5
 )
 
 // Hasher computes merkle.HashLeaf of many encodings, several at once where the CPU can. The zero value is
@@ -31,47 +29,39 @@ type Hasher struct {
 type laneQueue struct {
 	usedLanes   int
 	leafIndexes [treehash.LaneCount]int
-	sizes       [treehash.LaneCount]int
-	messages    [treehash.LaneCount * maxLaneBlocks * sha256.BlockSize]byte
+	// messages has a spare block, into which Add may write zeros.
+	messages [(treehash.LaneCount*maxLaneBlocks + 1) * sha256.BlockSize]byte
 }
 
 // Add appends the leaf of encoding, and keeps no reference to encoding.
 func (h *Hasher) Add(encoding []byte) {
 	blockCount := (len(encoding) + minPaddingSize + sha256.BlockSize - 1) / sha256.BlockSize
-	if !treehash.HasLanes || blockCount > maxLaneBlocks || len(encoding) == treehash.InnerNodeSize {
+	if !treehash.CanHashMessages() || blockCount > maxLaneBlocks || len(encoding) == treehash.InnerNodeSize {
 		h.leaves = append(h.leaves, merkle.HashLeaf(encoding))
 		return
 	}
 	queue := &h.queues[blockCount-1]
-	message := queue.getMessage(queue.usedLanes, blockCount)
+	messageSize := blockCount * sha256.BlockSize
+	message := queue.messages[queue.usedLanes*messageSize:]
 	padding := message[copy(message, encoding):]
-	clear(padding)
-	padding[0] = 0x80
-	binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(len(encoding)))
-	queue.leafIndexes[queue.usedLanes], queue.sizes[queue.usedLanes] = len(h.leaves), len(encoding)
+	padding[0], *(*[sha256.BlockSize]byte)(padding[1:]) = 0x80, [sha256.BlockSize]byte{} // A fixed size needs no call.
+	binary.BigEndian.PutUint64(message[messageSize-8:], 8*uint64(len(encoding)))
+	queue.leafIndexes[queue.usedLanes] = len(h.leaves)
 	h.leaves = append(h.leaves, common.Hash{})
 	if queue.usedLanes++; queue.usedLanes == treehash.LaneCount {
 		h.flushQueue(blockCount)
 	}
 }
 
-func (q *laneQueue) getMessage(lane, blockCount int) []byte {
-	size := blockCount * sha256.BlockSize
-	return q.messages[lane*size:][:size]
-}
-
 func (h *Hasher) flushQueue(blockCount int) {
 	queue := &h.queues[blockCount-1]
 	leafIndexes := queue.leafIndexes[:queue.usedLanes]
 	queue.usedLanes = 0
-	if len(leafIndexes) < minUsedLanes {
-		for lane, leafIndex := range leafIndexes {
-			h.leaves[leafIndex] = merkle.HashLeaf(queue.getMessage(lane, blockCount)[:queue.sizes[lane]])
-		}
+	if len(leafIndexes) == 0 {
 		return
 	}
 	var digests [treehash.LaneCount]common.Hash
-	treehash.HashLanes(&digests, &queue.messages[0], blockCount, false)
+	treehash.HashMessages(&digests, queue.messages[:], len(leafIndexes), blockCount)
 	for lane, leafIndex := range leafIndexes {
 		h.leaves[leafIndex] = digests[lane]
 	}

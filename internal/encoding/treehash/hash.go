@@ -17,9 +17,26 @@ const (
 
 	// InnerNodeSize is the size of the preimage of an inner node.
 	InnerNodeSize = 2 * common.HashLength
-	// LaneCount is the number of messages that HashLanes hashes in one call.
+	// LaneCount is the number of messages that HashMessages takes in one call.
 	LaneCount = 16
+	// minUsedLanes is the number of messages from which hashLanes is faster than hashTwoMessages.
+	minUsedLanes = 9
 )
+
+// CanHashMessages reports whether the processor has instructions for HashMessages.
+func CanHashMessages() bool { return hasLanes || hasSHAExtensions }
+
+// HashMessages sets the first messageCount digests. messages has room for LaneCount consecutive padded ones of blockCount SHA-256 blocks.
+func HashMessages(digests *[LaneCount]common.Hash, messages []byte, messageCount, blockCount int) {
+	messageSize := blockCount * sha256.BlockSize
+	if messages = messages[:LaneCount*messageSize]; hasLanes && (messageCount >= minUsedLanes || !hasSHAExtensions) {
+		hashLanes(digests, &messages[0], blockCount, false)
+		return
+	}
+	for i := 0; i < messageCount; i += 2 {
+		hashTwoMessages(&digests[i], &messages[i*messageSize], blockCount)
+	}
+}
 
 // HashLevel computes the level above children. The two slices may start at the same address.
 func HashLevel(parents, children []common.Hash) {
@@ -32,8 +49,8 @@ func HashLevel(parents, children []common.Hash) {
 
 // hashPairs sets parents[i] to the hash of children[2i] and children[2i+1].
 func hashPairs(parents, children []common.Hash) {
-	for ; HasLanes && len(parents) >= LaneCount; parents, children = parents[LaneCount:], children[2*LaneCount:] {
-		HashLanes((*[LaneCount]common.Hash)(parents), &children[0][0], 1, true)
+	for ; hasLanes && len(parents) >= LaneCount; parents, children = parents[LaneCount:], children[2*LaneCount:] {
+		hashLanes((*[LaneCount]common.Hash)(parents), &children[0][0], 1, true)
 	}
 	if len(parents) > 0 {
 		gohashtree.HashChunks(castHashes(parents), castHashes(children))

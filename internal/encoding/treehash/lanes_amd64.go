@@ -8,19 +8,28 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
 )
 
-// HasLanes reports whether HashLanes is available. See journal/hashing.md for what it gains.
-var HasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+// See journal/hashing.md for what each kernel gains.
+var (
+	hasLanes         = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasSHAExtensions = cpu.X86.HasAVX && cpuid.CPU.Has(cpuid.SHA)
+)
 
-// HashLanes hashes LaneCount consecutive messages of blockCount SHA-256 blocks each. The messages include
+// hashLanes hashes LaneCount consecutive messages of blockCount SHA-256 blocks each. The messages include
 // their padding, unless padInnerNode is set. digests may overlap messages.
 //
 //go:noescape
-func HashLanes(digests *[LaneCount]common.Hash, messages *byte, blockCount int, padInnerNode bool)
+func hashLanes(digests *[LaneCount]common.Hash, messages *byte, blockCount int, padInnerNode bool)
 
-// Only lanes_amd64.s reads these tables, which linters cannot see.
+// hashTwoMessages is hashLanes for two padded messages.
+//
+//go:noescape
+func hashTwoMessages(digests *common.Hash, messages *byte, blockCount int)
+
+// Only the assembly code reads these tables, which linters cannot see.
 var _ = []any{initialState, paddingConstants, byteSwapIndexes, lowHalfIndexes, highHalfIndexes}
 
 var (

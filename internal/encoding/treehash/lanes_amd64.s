@@ -85,8 +85,8 @@
 	ROUND(15, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z31, Z16, Z24, Z29); \
 	ADDQ $64, DX
 
-// func HashLanes(digests *[16]common.Hash, messages *byte, blockCount int, padInnerNode bool)
-TEXT ·HashLanes(SB), 0, $512-25
+// func hashLanes(digests *[16]common.Hash, messages *byte, blockCount int, padInnerNode bool)
+TEXT ·hashLanes(SB), 0, $512-25
 	MOVQ digests+0(FP), DI
 	MOVQ messages+8(FP), SI
 	MOVQ blockCount+16(FP), CX

@@ -4,10 +4,10 @@ package treehash
 
 import "github.com/ethereum/go-ethereum/common"
 
-// HasLanes reports whether HashLanes is available.
-const HasLanes = false
+var hasLanes, hasSHAExtensions bool
 
-// HashLanes panics, because HasLanes is false.
-func HashLanes(*[LaneCount]common.Hash, *byte, int, bool) {
-	panic("treehash: HashLanes needs AVX-512")
+func hashLanes(*[LaneCount]common.Hash, *byte, int, bool) { panic("treehash: hashLanes needs AVX-512") }
+
+func hashTwoMessages(*common.Hash, *byte, int) {
+	panic("treehash: hashTwoMessages needs the SHA extensions")
 }
