@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
@@ -24,6 +25,9 @@ const (
 	packsPerListing                          = 1024
 	// minChunkCostBytes is the log that a restore could apply in the time that it spends on a request.
 	minChunkCostBytes = 32 << 10
+	// backgroundBytesPerSecond limits the reading back of packs, and each checkpoint that a restore can do without, so that neither
+	// slows this replica or the upload of the log during a peak.
+	backgroundBytesPerSecond = 32 << 20
 )
 
 // upload is one replica's period as the writer. It ends at its first failure, so that another replica can try.
@@ -235,7 +239,10 @@ func (u *upload) readChunk(ctx context.Context, afterIndex, maxIndex uint64) (*p
 
 // uploadCheckpoint takes the ReplayBytes of the head at view.
 func (u *upload) uploadCheckpoint(ctx context.Context, view *registry.View, name checkpointName, replayBytes uint64) error {
-	startTime, parts := time.Now(), &partWriter{store: u.store, name: name}
+	startTime, parts := time.Now(), &partWriter{store: u.store, name: name, pacer: rate.NewLimiter(rate.Inf, targetObjectBytes)}
+	if current := u.getHead(); current.isLogRestorable() {
+		parts.pacer.SetLimit(backgroundBytesPerSecond)
+	}
 	parts.writes, parts.ctx = errgroup.WithContext(ctx)
 	parts.writes.SetLimit(maxConcurrentObjects)
 	err := u.config.WriteCheckpoint(parts, view)
@@ -265,6 +272,7 @@ type partWriter struct {
 	store  epochStore
 	name   checkpointName
 	writes *errgroup.Group
+	pacer  *rate.Limiter
 
 	buffer     []byte
 	partCount  int
@@ -285,6 +293,11 @@ func (w *partWriter) Write(content []byte) (int, error) {
 func (w *partWriter) flushPart() {
 	if key, content := w.name.getPartKey(w.partCount), w.buffer; len(content) > 0 {
 		w.buffer, w.partCount, w.totalBytes = nil, w.partCount+1, w.totalBytes+uint64(len(content))
-		w.writes.Go(func() error { return w.store.putObject(w.ctx, key, content) })
+		w.writes.Go(func() error {
+			if err := w.pacer.WaitN(w.ctx, len(content)); err != nil {
+				return err
+			}
+			return w.store.putObject(w.ctx, key, content)
+		})
 	}
 }

@@ -21,8 +21,6 @@ import (
 const (
 	// verificationInterval separates the commands that let the replicas evict packs, and the attempts after a failure.
 	verificationInterval = 10 * time.Second
-	// verificationBytesPerSecond keeps the reads of a peak's packs from slowing this replica. They follow after the peak.
-	verificationBytesPerSecond = 32 << 20
 	// The scrub reads one pack in each scrubReadDuration, because requests cost money, and starts a pass in each scrubInterval at most.
 	scrubReadDuration, scrubInterval = 100 * time.Millisecond, 24 * time.Hour
 )
@@ -73,7 +71,7 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 	}
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentPacks)
-	pacer := rate.NewLimiter(verificationBytesPerSecond, packcodec.MaxBytes)
+	pacer := rate.NewLimiter(backgroundBytesPerSecond, packcodec.MaxBytes)
 	for _, pack := range batch {
 		reads.Go(func() error {
 			if err := pacer.WaitN(readCtx, int(pack.Size)); err != nil {
@@ -97,7 +95,7 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 
 // selectBatch returns the first of packs, whose reads take about one verificationInterval.
 func selectBatch(packs []registry.Pack) []registry.Pack {
-	remainingBytes := int64(verificationBytesPerSecond * verificationInterval / time.Second)
+	remainingBytes := int64(backgroundBytesPerSecond * verificationInterval / time.Second)
 	for index, pack := range packs {
 		if remainingBytes -= int64(pack.Size); remainingBytes <= 0 {
 			return packs[:index+1]
