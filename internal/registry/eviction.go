@@ -75,3 +75,9 @@ func (d *database) deleteEvictedPositions(durable *state) error {
 	d.evictionGuard.mutex.Unlock()
 	return d.RecordFailure(d.claims.EvictPositions(&durable.extents, through, d.config.PositionCacheBytes))
 }
+
+func (d *database) measureEvictedPositions(current *state) error {
+	byteCount, err := d.claims.GetEvictedBytes(&current.extents, current.GetEvictedThrough())
+	d.evictedBytes.Store(byteCount)
+	return err
+}

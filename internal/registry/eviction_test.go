@@ -121,6 +121,19 @@ func TestEvictedPositionsStayWithinTheCacheAndOutOfSnapshots(t *testing.T) {
 	requireNoQuarantine(t, state.Config.FS)
 }
 
+func TestStateSizeOmitsTheCachedPositions(t *testing.T) {
+	state := newLargeRegistry(t, func(config *registry.Config) { config.PositionCacheBytes = 1 << 30 })
+	settleLargeClaims(state, 100)
+	require.NoError(t, state.Store.Sync())
+	maxSize := state.Store.GetSizeBytes() - 90*3*largeMemberCount
+	state.VerifyPacks(0)
+	require.NoError(t, state.Store.Sync())
+	require.Less(t, state.Store.GetSizeBytes(), maxSize)
+	state.Restart(func() {})
+	require.Less(t, state.Store.GetSizeBytes(), maxSize)
+	require.True(t, hasPositions(t, state, 1))
+}
+
 func TestViewKeepsThePositionsThatAreEvictedAfterIt(t *testing.T) {
 	state := newLargeRegistry(t)
 	settleLargeClaims(state, 40)
