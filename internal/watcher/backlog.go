@@ -2,9 +2,9 @@ package watcher
 
 import "math"
 
-// Weights approximate the bytes of a claim, and of a decoded filter with its terms.
+// Weights approximate the bytes of a task, of a claim, and of a decoded filter with its terms.
 const (
-	claimWeight, filterWeight, termWeight = 512, 1024, 256
+	taskWeight, claimWeight, filterWeight, termWeight = 320, 192, 1024, 256
 	// A packed claim is a record of about 30 bytes and a pointer. So maxBackupWeight is 5 s of 60,000 claims a second.
 	packedClaimWeight = 48
 	// With open claims of maxOpenWeight unresolved, the watcher stops reading the feed.

@@ -23,6 +23,8 @@ import (
 const (
 	// comparisonWaitTimeout is how long after its start a comparison may delay a batch. It then continues in the background.
 	comparisonWaitTimeout = 10 * time.Millisecond
+	// awaitedComparisonTimeout is how long after its start a comparisonWait leaves the claims to it. They are then counted again.
+	awaitedComparisonTimeout = time.Second
 	// comparisonRetryInterval is the least time between the start of a failed comparison and that of the next one.
 	comparisonRetryInterval = 100 * time.Millisecond
 	// pairRetryAgeDivisor divides the age of a pair of checkpoints into a further delay between its attempts, because an outage
@@ -108,6 +110,11 @@ func (c *chainComparison) isSupersededBy(later *chainComparison) bool {
 
 func (w *Watcher) isAwaitingAnySource(ended *chainComparison) bool {
 	return slices.ContainsFunc(w.comparisonSources.ListSources(), ended.isAwaitingSource)
+}
+
+// repeatForEach returns the sealedClaim.comparisons of a claim whose only exact count is that of c.
+func (c *chainComparison) repeatForEach(sources []client.Source) []*chainComparison {
+	return slices.Repeat([]*chainComparison{c}, max(len(sources), 1))
 }
 
 // waitUntil returns at deadline, or as soon as c is done.
@@ -268,16 +275,17 @@ func (c *checker) addComparison(ctx context.Context, result *checkResult, source
 		result.err = fmt.Errorf("index %s: %w", source.name, remote.ErrNoCheckpoint)
 		return
 	}
-	if c.proven.coversClaim(indexed, sealed) {
-		result.isComplete = true
-		return
+	for i := range c.proven {
+		if result.isComplete = c.proven[i].coversClaim(indexed, sealed); result.isComplete {
+			return
+		}
 	}
 	key, height := comparisonKey{*indexed, sealed.registryEpoch, sealed.unfreezeEpoch}, sealed.ThroughHeight
 	if c.comparison == nil || c.comparison.comparisonKey != key || c.comparison.needsRepeat(height) {
 		c.comparison = c.watcher.startComparison(ctx, source, key, height)
 	}
 	if c.comparison.checkHeight(height) == nil {
-		result.isComplete, c.proven = true, provenBlocks{indexed, key.registryEpoch, key.unfreezeEpoch, c.comparison.commonHeight}
+		result.isComplete, c.proven = true, append(c.proven, provenBlocks{indexed, key.registryEpoch, key.unfreezeEpoch, c.comparison.commonHeight})
 	} else if result.comparison == nil || !c.comparison.hasFailed(height) {
 		result.comparison = c.comparison
 	}
@@ -295,14 +303,20 @@ func (c *checker) waitForComparison(ctx context.Context, r *checkResult, sealed 
 	if r.isComplete = slices.ContainsFunc(sealed.comparisons, isProven); r.isComplete {
 		return
 	}
-	r.comparison.waitUntil(r.comparison.startTime.Add(timeout))
+	if r.comparison != c.awaited {
+		r.comparison.waitUntil(r.comparison.startTime.Add(timeout))
+		c.awaited = r.comparison
+	}
+	if r.isAwaiting = c.mayAwait && r.undercountingIndex == nil && !r.comparison.isDone(); r.isAwaiting {
+		return
+	}
 	err := r.comparison.checkHeight(height)
 	if r.isComplete = err == nil; r.isComplete {
 		return
 	}
 	r.err = err
 	sources := c.watcher.comparisonSources.ListSources()
-	retained := slices.Repeat([]*chainComparison{r.comparison}, max(len(sources), 1)) // Copies of sealed share the previous slice.
+	retained := r.comparison.repeatForEach(sources) // Copies of sealed share the previous slice.
 	for i, earlier := range sealed.comparisons {
 		if !earlier.hasFailed(height) {
 			retained[i] = earlier

@@ -47,6 +47,33 @@ func TestIndexOfAForkPassesNoClaim(t *testing.T) {
 	}
 }
 
+func TestSlowComparisonHoldsTheWatermarkButRepeatsNoCount(t *testing.T) {
+	const trueCount = 100
+	runWithFixture(t, func(f *fixture) {
+		f.registry.linearizableReadLatency = 400 * time.Millisecond
+		for range trueCount {
+			f.sealClaim(statusOpen, 1)
+		}
+		f.sealClaim(statusOpen, 2)
+		f.startWatcher()
+		time.Sleep(350 * time.Millisecond)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), 1)
+		require.Zero(f, readLocked(f.registry, &f.registry.watermark))
+		f.requireOutcome(trueCount+1, trueCount+1)
+		require.EqualValues(f, trueCount+1, f.index.totalScopeCount.Load())
+	})
+}
+
+func TestSlowComparisonWithAForkPassesNoClaim(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.registry.linearizableReadLatency = 400 * time.Millisecond
+		f.index.checkpoint.Store(new(newEmptyFork(headHeight).SignCheckpoint(headHeight).Checkpoint))
+		f.sealClaim(statusOpen, 1)
+		f.startWatcher()
+		f.requireOutcome(0)
+	})
+}
+
 func TestIndexOfAnotherChainIsNotFaultyForLackingAMember(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.index.missingHeight = 2

@@ -26,7 +26,7 @@ const (
 
 // workerLimits has the most running tasks of each kind. backupPacer sets that of backupRefutation, and a backupWait never runs.
 var workerLimits = [taskKindCount]int{
-	assignedCount: 1, backupCount: 1, repeatedCount: 4, assignedRefutation: 256, repeatedRefutation: 8, settledWork: 1,
+	assignedCount: 1, backupCount: 1, repeatedCount: 4, comparisonWait: 64, assignedRefutation: 256, repeatedRefutation: 8, settledWork: 1,
 }
 
 type completion struct {

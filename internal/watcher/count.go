@@ -66,7 +66,7 @@ func (s *sweeper) countClaims(ctx context.Context, batch *task) (result outcome)
 			remaining = append(remaining, sealed)
 		}
 	}
-	result.successors = s.newRepeatedCountTasks(ctx, batch, remaining, result.failure == slowFailure)
+	result.successors = append(result.successors, s.newRepeatedCountTasks(ctx, batch, remaining, result.failure == slowFailure)...)
 	return result
 }
 
@@ -106,7 +106,7 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 		repeated.kind = settledWork
 	}
 	repeated.creationTime, repeated.backoff = previous.creationTime, previous.backoff
-	if previous.kind == backupCount && s.Key == nil { // The assigned and the designated watchers retry promptly.
+	if previous.kind != repeatedCount && previous.kind != settledWork && !claims[0].isAssigned && s.Key == nil { // The assigned and the designated watchers retry promptly.
 		repeated.backoff = wait.Backoff{Min: 2 * maxOpenRetryDelay, Max: 2 * maxOpenRetryDelay}
 	}
 	repeated.startTime = time.Now().Add(repeated.backoff.DrawDelay())
@@ -119,18 +119,22 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	s.waitForSplitCounts(ctx, batch.claims)
 	if batch.kind == settledWork {
 		defer s.Indexes.acquireBackgroundSlot()()
-		if s.Key == nil { // If a deferred claim cost more than a current one, a watcher that has fallen behind would stay behind.
-			ctx = index.WithSharedVerification(ctx, backupVerificationAge)
-		}
+	}
+	// If a repeated or deferred count cost more than a first one, a watcher that has fallen behind would stay behind.
+	if s.Key == nil && !s.isSeries && len(batch.claims) > 0 && !batch.claims[0].isAssigned {
+		ctx = index.WithSharedVerification(ctx, backupVerificationAge)
 	}
 	checker := s.takeChecker()
 	defer checker.returnToPool()
-	checker.isMerged = batch.parts != nil
+	checker.isMerged, checker.mayAwait = batch.parts != nil, batch.kind <= backupCount && !s.isSeries
 	results := checker.checkClaims(ctx, batch.claims, comparisonWaitTimeout)
-	surplusCount := 0
+	surplusCount, awaitingCount := 0, 0
 	for i := range results {
-		surplusCount += int(min(results[i].surplus, 1))
+		if surplusCount += int(min(results[i].surplus, 1)); results[i].isAwaiting {
+			awaitingCount++
+		}
 	}
+	awaiting, comparisons := make([]sealedClaim, 0, awaitingCount), make([]*chainComparison, 0, awaitingCount)
 	result.disputed = make([]sealedClaim, 0, surplusCount) // In a market crash, growing it would take a tenth of a backup's time.
 	for i := range results {
 		switch sealed, checked := &batch.claims[i], &results[i]; {
@@ -138,6 +142,8 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			if sealed.surplus, sealed.isCounted = checked.surplus, checked.isCounted; sealed.needsEvidence() {
 				result.disputed = append(result.disputed, *sealed)
 			}
+		case checked.isAwaiting:
+			awaiting, comparisons = append(awaiting, *sealed), append(comparisons, checked.comparison)
 		case !checked.isComplete || checked.undercountingIndex != nil:
 			unchecked, failures = append(unchecked, *sealed), append(failures, *checked)
 		}
@@ -146,8 +152,31 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 		result.disputed, result.successors = nil, batch.parts // The index that failed may be the only correct one.
 		return nil, nil
 	}
-	s.countCheckedClaims(len(batch.claims) - len(unchecked))
+	if awaitingCount > 0 {
+		result.successors = []*task{s.newComparisonWait(batch, awaiting, comparisons)}
+	}
+	s.countCheckedClaims(len(batch.claims) - len(unchecked) - awaitingCount)
 	return unchecked, failures
+}
+
+// newComparisonWait returns a task that passes each of claims once its element of comparisons proves it, and has the others counted again.
+// Every block starts a comparison, which is slowest under load, so a further count of all claims in that time would add to the load.
+func (s *sweeper) newComparisonWait(previous *task, claims []sealedClaim, comparisons []*chainComparison) *task {
+	waiting := s.newTask(comparisonWait, func(_ *sweeper, _ context.Context, waiting *task) (result outcome) {
+		var unproven []sealedClaim
+		for i, comparison := range comparisons {
+			if comparison.waitUntil(comparison.startTime.Add(awaitedComparisonTimeout)); comparison.checkHeight(claims[i].ThroughHeight) != nil {
+				claims[i].comparisons = comparison.repeatForEach(s.comparisonSources.ListSources())
+				unproven = append(unproven, claims[i])
+			}
+		}
+		if s.countCheckedClaims(len(claims) - len(unproven)); len(unproven) > 0 {
+			result.successors = []*task{s.newRepeatedCountTask(waiting, unproven)}
+		}
+		return result
+	}, claims)
+	waiting.creationTime = previous.creationTime
+	return waiting
 }
 
 // recountClaim counts a disputed claim again, because the count that disputed it may have been wrong.
@@ -176,7 +205,6 @@ func (w *Watcher) markIndexFaulty(faulty *namedIndex, sealed sealedClaim) {
 func (s *sweeper) countPackedClaims(ctx context.Context, packed *task) outcome {
 	if s.Key == nil && !s.isSeries {
 		defer s.Indexes.acquireBackgroundSlot()()
-		ctx = index.WithSharedVerification(ctx, backupVerificationAge)
 	}
 	buffer := claimBufferPool.Get().(*[]sealedClaim)
 	defer claimBufferPool.Put(buffer)

@@ -48,6 +48,7 @@ type fakeIndex struct {
 	maxScopeCount int
 	// largestScopeCount is the size of the largest count so far.
 	largestScopeCount atomic.Int64
+	totalScopeCount   atomic.Int64
 	// inventedHeight, unless 0, is the height of an event that the chain does not have.
 	inventedHeight atomic.Uint64
 	isSilent       atomic.Bool
@@ -77,6 +78,7 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 		_ = wait.Sleep(ctx, latency) // The next line checks ctx.
 	}
 	f.largestScopeCount.Store(max(f.largestScopeCount.Load(), int64(len(scopes))))
+	f.totalScopeCount.Add(int64(len(scopes)))
 	err := ctx.Err()
 	if latency < 0 || f.maxScopeCount != 0 && len(scopes) > f.maxScopeCount {
 		err = apierror.New(apierror.Unavailable, "the count is refused")

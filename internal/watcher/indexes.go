@@ -101,6 +101,8 @@ type checkResult struct {
 	isComplete bool
 	// comparison is that of an exact count whose blocks are not yet proven to be of that chain, or nil.
 	comparison *chainComparison
+	// isAwaiting reports that comparison is still running, and is all that the claim lacks. It is set only with checker.mayAwait.
+	isAwaiting bool
 	// isCounted reports that an index that can pass claims has counted, so that surplus is not too low.
 	isCounted bool
 	// lacksCount reports that an index did not count the claim.
@@ -167,7 +169,12 @@ type checker struct {
 	results   []checkResult
 	// comparison is the latest one of the batch, whose claims mostly share it.
 	comparison *chainComparison
-	proven     provenBlocks
+	// awaited is the latest comparison for which the batch has waited.
+	awaited *chainComparison
+	// proven has an element for each shard of an index.
+	proven []provenBlocks
+	// mayAwait means that the caller handles checkResult.isAwaiting.
+	mayAwait bool
 	// isMerged keeps a timeout, which the size of the batch may have caused, from pausing an index.
 	isMerged bool
 	failure  countFailure
@@ -188,7 +195,7 @@ func (w *Watcher) takeChecker() *checker {
 // returnToPool returns c to checkerPool, without its references to filters and claims.
 func (c *checker) returnToPool() {
 	clear(c.scopes)
-	c.watcher, c.comparison, c.proven, c.isMerged = nil, nil, provenBlocks{}, false
+	c.watcher, c.comparison, c.awaited, c.proven, c.isMerged, c.mayAwait = nil, nil, nil, c.proven[:0], false, false
 	checkerPool.Put(c)
 }
 

@@ -19,6 +19,8 @@ const (
 	backupCount
 	// repeatedCount is for open claims that an earlier count could not check.
 	repeatedCount
+	// comparisonWait holds the claims of a first count that were exact, until the comparison of their index's checkpoint ends.
+	comparisonWait
 	// backupWait holds false claims while the watcher leaves them to others, who usually refute them all.
 	backupWait
 	assignedRefutation
@@ -66,6 +68,7 @@ type task struct {
 func (t *task) includeRecord(record *claim.SweepRecord, filter *claim.Filter) {
 	if t.claimCount++; t.claimCount == 1 {
 		t.firstSequence, t.firstCommitIndex, t.deadlineClockMs = record.Sequence, record.CommitIndex, record.DeadlineClockMs
+		t.weight = taskWeight
 	}
 	t.deadlineClockMs = min(t.deadlineClockMs, record.DeadlineClockMs)
 	if t.weight += claimWeight; t.packed != nil {
