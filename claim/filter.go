@@ -155,7 +155,7 @@ func (f *Filter) matchEvent(event *ledger.Event, subject *common.Address) (group
 			return 0, 0, false
 		}
 	}
-	groupIndex, found := f.groupIndexes[groupKey{event.Contract, event.Topics[0]}]
+	groupIndex, found := f.findGroup(event)
 	if !found {
 		return 0, 0, false
 	}
@@ -163,4 +163,19 @@ func (f *Filter) matchEvent(event *ledger.Event, subject *common.Address) (group
 		return groupIndex, NoSlot.Mask(), true
 	}
 	return groupIndex, slots, slots&f.groups[groupIndex].Slots != 0
+}
+
+// findGroup returns the index of the group with the contract and topic 0 of event.
+func (f *Filter) findGroup(event *ledger.Event) (groupIndex int, found bool) {
+	const maxScannedGroups = 16 // Up to that many, a scan is faster than hashing the key.
+	if len(f.groups) > maxScannedGroups {
+		groupIndex, found = f.groupIndexes[groupKey{event.Contract, event.Topics[0]}]
+		return groupIndex, found
+	}
+	for i := range f.groups {
+		if group := &f.groups[i]; [8]byte(group.Contract[:]) == [8]byte(event.Contract[:]) && group.Contract == event.Contract && group.Topic0 == event.Topics[0] {
+			return i, true
+		}
+	}
+	return 0, false
 }

@@ -332,7 +332,7 @@ func (r *Reader) ListHeights(_ context.Context, scope claim.Scope, limit Limit) 
 		return nil, err
 	}
 	slices.Sort(heights)
-	var blocks []HeightCount
+	blocks := slices.Grow([]HeightCount(nil), len(heights))
 	for i, height := range heights {
 		if i == 0 || height != heights[i-1] {
 			blocks = append(blocks, HeightCount{Height: height})
@@ -353,11 +353,16 @@ func (r *Reader) GetMappedCheckpoint() *ledger.Checkpoint {
 func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint64, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	finder := search.TakeSearcher(0)
-	defer finder.Release()
-	if scope, err = r.narrowScope(scope, limit); err != nil {
+	count, err := r.countScope(scope)
+	if err == nil && count > uint64(limit.EventCount) {
+		scope, err = r.narrowScope(scope, limit)
+	}
+	if err != nil || count == 0 {
 		return nil, err
 	}
+	finder := search.TakeSearcher(0)
+	defer finder.Release()
+	heights = make([]uint64, 0, min(count, uint64(limit.EventCount)))
 	for _, target := range r.segments {
 		if err == nil {
 			heights, err = finder.AppendHeights(heights, target, &scope, int(limit.EventCount)+ledger.MaxBlockEvents)
@@ -366,12 +371,8 @@ func (r *Reader) collectHeights(scope claim.Scope, limit Limit) (heights []uint6
 	return heights, err
 }
 
-// narrowScope bisects the length of the range of scope down to the part that limit selects.
+// narrowScope bisects the length of the range of scope down to the part that limit selects. scope has more events than limit.
 func (r *Reader) narrowScope(scope claim.Scope, limit Limit) (claim.Scope, error) {
-	count, err := r.countScope(scope)
-	if count <= uint64(limit.EventCount) {
-		return scope, err
-	}
 	for tooShort, sufficient := uint64(0), scope.ThroughHeight-scope.FromHeight+1; sufficient-tooShort > 1; {
 		length, candidate := (tooShort+sufficient)/2, scope
 		if limit.Latest {
@@ -379,7 +380,8 @@ func (r *Reader) narrowScope(scope claim.Scope, limit Limit) (claim.Scope, error
 		} else {
 			candidate.ThroughHeight = scope.FromHeight + length - 1
 		}
-		if count, err = r.countScope(candidate); err != nil {
+		count, err := r.countScope(candidate)
+		if err != nil {
 			return scope, err
 		}
 		if count >= uint64(limit.EventCount) {

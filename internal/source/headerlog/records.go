@@ -9,7 +9,11 @@ import (
 	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 )
 
-const checksumSize = 4
+const (
+	checksumSize = 4
+	// maxMappedReadBytes covers each of the dozens of reads of a header's proof, which then need no system call.
+	maxMappedReadBytes = 2 << 10
+)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -48,7 +52,13 @@ func computeChecksum(index int64, payload []byte) uint32 {
 // readPayloads returns the concatenated payloads of count records from firstIndex.
 func (f recordFile) readPayloads(firstIndex, count int64) ([]byte, error) {
 	records := make([]byte, f.getOffset(count))
-	if _, err := f.ReadAt(records, f.getOffset(firstIndex)); err != nil {
+	var err error
+	if len(records) <= maxMappedReadBytes {
+		err = f.ReadMapped(records, f.getOffset(firstIndex))
+	} else {
+		_, err = f.ReadAt(records, f.getOffset(firstIndex))
+	}
+	if err != nil {
 		return nil, apierror.New(apierror.StorageFailure, "read %d records from record %d of %s: %v", count, firstIndex, f.Name(), err)
 	}
 	payloads, index := records[:0], firstIndex

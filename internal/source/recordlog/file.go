@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,9 +26,9 @@ type File struct {
 	// mapping extends past the end of the file. It is the last of mappings; readers may still use the others.
 	mapping  atomic.Pointer[[]byte]
 	mappings [][]byte
-	// uncachedAt is when Prefetch last found a page missing from the page cache, or nil.
-	uncachedAt atomic.Pointer[time.Time]
-	loader     loader
+	// These times of Prefetch are durations since processStartTime.
+	nextSampleTime, prefetchEndTime atomic.Int64
+	loader                          loader
 }
 
 // OpenFile opens or creates the file at path.

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// extentsPerSample makes the search for uncached pages cost little when there are none. Until it finds one, each costs a serial
+	// extentsPerSample and minSampleInterval make the search for uncached pages cost little when there are none. Until it finds one, each costs a serial
 	// read. After that, all extents are prefetched for uncachedDuration. See journal/uncached-proofs.md.
-	extentsPerSample = 64
-	uncachedDuration = time.Second
+	extentsPerSample  = 64
+	minSampleInterval = time.Millisecond
+	uncachedDuration  = time.Second
 	// maxPrefetchBytes bounds the read of one extent, of which the caller may need only a part.
 	maxPrefetchBytes = 32 << 10
 )
@@ -28,7 +29,7 @@ type Extent struct {
 	Size   int
 }
 
-var pageSize = int64(os.Getpagesize())
+var pageSize, processStartTime = int64(os.Getpagesize()), time.Now()
 
 // Prefetch starts to read all extents at once, if a recent sample was not in the page cache. A page fault would read one at a time.
 func (f *File) Prefetch(extents []Extent) {
@@ -36,14 +37,18 @@ func (f *File) Prefetch(extents []Extent) {
 	getPages := func(extent Extent) []byte {
 		return mapping[min(extent.Offset&^(pageSize-1), int64(len(mapping))):min(extent.Offset+int64(min(extent.Size, maxPrefetchBytes)), int64(len(mapping)))]
 	}
-	for i := rand.IntN(extentsPerSample); i < len(extents); i += extentsPerSample {
-		if !isPageCached(getPages(extents[i])) {
-			f.uncachedAt.Store(new(time.Now()))
+	now := time.Since(processStartTime)
+	if i := rand.IntN(extentsPerSample); i < len(extents) && now >= time.Duration(f.nextSampleTime.Load()) {
+		f.nextSampleTime.Store(int64(now + minSampleInterval))
+		for i < len(extents) && isPageCached(getPages(extents[i])) {
+			i += extentsPerSample
+		}
+		if i < len(extents) {
+			f.prefetchEndTime.Store(int64(now + uncachedDuration))
 			f.loader.startLoading(f.File)
-			break
 		}
 	}
-	if uncachedAt := f.uncachedAt.Load(); uncachedAt == nil || len(extents) < 2 || time.Since(*uncachedAt) > uncachedDuration {
+	if len(extents) < 2 || now >= time.Duration(f.prefetchEndTime.Load()) {
 		return
 	}
 	for _, extent := range extents {
