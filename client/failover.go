@@ -318,10 +318,8 @@ func (f *failover) sendAttempt(
 	if f.wasSilent || f.lackedQuorum { // Hosts that fail together do not fail at the same instant.
 		delay = 0
 	}
-	ctx, stopMonitoring := f.cancelOnSilence(f.bindContext(ctx), delay)
-	defer stopMonitoring()
-	ctx, cancel := upload.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := upload.WithTimeout(f.bindContext(ctx), timeout)
+	defer f.cancelOnSilence(ctx, cancel, delay)()
 	var wasConnected atomic.Bool
 	f.replicas.load.startAttempt(f.index)
 	response, err = next(traceConnection(ctx, &wasConnected), request)

@@ -94,7 +94,8 @@ func followStream[Request, Response any](ctx context.Context, client *Client, op
 			uploadTime = 0
 		}
 		sent := client.replicas.binder.current.Load()
-		streamCtx, cancelStream := target.cancelOnSilence(target.bindContext(ctx), max(idleTimeout/4, minStreamProbeDelay))
+		streamCtx, cancelWithCause := context.WithCancelCause(target.bindContext(ctx))
+		cancelStream := target.cancelOnSilence(streamCtx, cancelWithCause, max(idleTimeout/4, minStreamProbeDelay))
 		streamErr := readStream(streamCtx, open, request, idleTimeout+uploadTime+openDelay.getDuration(), idleTimeout, func(response *Response) bool {
 			openDelay.recordWait(!isOpened, openTime)
 			client.replicas.silence.recordData(target.index)

@@ -82,15 +82,14 @@ func (d *silenceDetector) hasAnsweredLate(index int64) bool {
 	return roundTime != nil && time.Since(*roundTime) < lateAnswerLifetime && d.isHeardSince(index, *roundTime)
 }
 
-// cancelOnSilence returns a copy of ctx that ends with errSilent if the current replica sends nothing for delay and then
+// cancelOnSilence calls cancel, which belongs to ctx, with errSilent if the current replica sends nothing for delay and then
 // fails a probe. After a failure, it spares a replica that has answered late: that one may be farther away than a near one
-// that answers probes but has no quorum.
-func (f *failover) cancelOnSilence(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+// that answers probes but has no quorum. The caller must call the result, which also cancels ctx.
+func (f *failover) cancelOnSilence(ctx context.Context, cancel context.CancelCauseFunc, delay time.Duration) context.CancelFunc {
 	replicas, index, isRetry := f.replicas, f.index, f.failureCount > 0
 	if len(replicas.urls) == 1 || f.waitsForTimeout {
-		return ctx, func() {}
+		return func() { cancel(nil) }
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(delay, func() {
 		for isRetry && replicas.silence.hasAnsweredLate(index) || replicas.silence.isHeardSince(index, time.Now().Add(-delay)) || !replicas.isSilent(index) {
 			if wait.Sleep(ctx, probeDelay) != nil {
@@ -99,7 +98,7 @@ func (f *failover) cancelOnSilence(ctx context.Context, delay time.Duration) (co
 		}
 		cancel(errSilent)
 	})
-	return ctx, func() {
+	return func() {
 		timer.Stop()
 		cancel(nil)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -199,8 +200,8 @@ func TestAttemptOnAReplicaThatAnsweredLateIsMonitoredAgain(t *testing.T) {
 		silence.httpClient.Transport = silenceTimes{"127.0.0.1:1": time.Now()}
 		silence.silentAt[0].Store(new(time.Now()))
 		silence.recordData(0)
-		ctx, cancel := (&failover{replicas: created.replicas, failureCount: 1}).cancelOnSilence(t.Context(), probeDelay)
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(t.Context())
+		defer (&failover{replicas: created.replicas, failureCount: 1}).cancelOnSilence(ctx, cancel, probeDelay)()
 		time.Sleep(lateAnswerLifetime - time.Second)
 		require.NoError(t, ctx.Err())
 		time.Sleep(2*time.Second + dialTimeout) // The probes must end inside the bubble.

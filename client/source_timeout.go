@@ -19,6 +19,8 @@ const (
 	maxSourceAttempts = 3
 )
 
+var errSourceTimeout = apierror.New(apierror.Unavailable, "a source did not answer within %s", sourceCallTimeout)
+
 // CallSourcesWithTimeout is CallSources for a caller without a retry loop. It repeats a call whose source has sent nothing
 // for 15 s. It fails with Unavailable after 90 s without data, or once a download is 90 s behind a rate of 1 kB/s.
 func CallSourcesWithTimeout[Result any](
@@ -26,14 +28,13 @@ func CallSourcesWithTimeout[Result any](
 ) (Result, Source, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeoutErr := apierror.New(apierror.Unavailable, "a source did not answer within %s", sourceCallTimeout)
 	// The wait for a slot of set does not count.
-	startTimer := sync.OnceValue(func() *downloadTimer { return startDownloadTimer(func() { cancel(timeoutErr) }) })
+	startTimer := sync.OnceValue(func() *downloadTimer { return startDownloadTimer(func() { cancel(errSourceTimeout) }) })
 	result, source, err := CallSources(ctx, set, blockCount, func(ctx context.Context, source Source) (Result, error) {
 		return repeatWhileSilent(ctx, source, startTimer(), call)
 	})
-	if startTimer().Stop(); err != nil && errors.Is(context.Cause(ctx), timeoutErr) {
-		err = errors.Join(timeoutErr, err)
+	if startTimer().Stop(); err != nil && errors.Is(context.Cause(ctx), errSourceTimeout) {
+		err = errors.Join(errSourceTimeout, err)
 	}
 	return result, source, err
 }

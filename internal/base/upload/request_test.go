@@ -27,7 +27,7 @@ func startQueuedRequest(t *testing.T) (net.Conn, <-chan error) {
 		ExpectContinueTimeout: time.Second,
 	}
 	ctx, cancel := WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
+	t.Cleanup(func() { cancel(nil) })
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://replica.test", strings.NewReader("body"))
 	require.NoError(t, err)
 	result := make(chan error, 1)

@@ -43,13 +43,13 @@ func PrefersHeartbeats(ctx context.Context) bool { return ctx.Value(heartbeatsKe
 
 // WithTimeout is context.WithTimeout with a timeout that ExtendTimeout can restart. On expiry the context's
 // cause is context.DeadlineExceeded.
-func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+func WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	extend := func(byteCount int64) { timer.Reset(timeout + GetMaxDuration(byteCount)) }
-	return context.WithValue(ctx, extenderKey{}, extend), func() {
+	return context.WithValue(ctx, extenderKey{}, extend), func(cause error) {
 		timer.Stop()
-		cancel(nil)
+		cancel(cause)
 	}
 }
 
