@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
@@ -64,8 +66,12 @@ func (c *Combined) GetVerdicts(ctx context.Context, wallets []string) ([]*bcrv1.
 // GetOutlines is GetVerdicts without any wallet, coverage and final height. It returns the distinct results, and for each of wallets
 // the index of its own. Most wallets of a book share one, so a further chain adds almost no work for the caller.
 func (c *Combined) GetOutlines(ctx context.Context, wallets []string) (outlines []*bcrv1.CombinedVerdict, indexes []uint32, _ error) {
-	results, err := c.readParts(ctx, wallets, func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
-		request := &bcrv1.BatchGetVerdictsRequest{Wallets: wallets, Policy: lenderPolicy, Outline: true}
+	packed, err := packWallets(wallets)
+	if err != nil {
+		return nil, nil, err
+	}
+	results, err := c.readValidParts(ctx, len(wallets), func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
+		request := &bcrv1.BatchGetVerdictsRequest{PackedWallets: packed, Policy: lenderPolicy, Outline: true}
 		response, err := c.readers[chainIndex].connection.client.BatchGetVerdicts(ctx, request)
 		part := partResponse{commitIndex: response.GetCommitIndex(), verdicts: make([]*bcrv1.Verdict, len(response.GetOutlineIndexes()))}
 		for i := 0; err == nil && i < len(part.verdicts); i++ {
@@ -103,14 +109,29 @@ func (c *Combined) readWallet(ctx context.Context, wallet string, read readPartF
 	return c.combineResults([]string{wallet}, results)[0], results, nil
 }
 
-// readParts reads all chains concurrently, and then again each whose response has become older than its max_lag meanwhile.
-// timeout, unless 0, bounds each read.
-func (c *Combined) readParts(ctx context.Context, wallets []string, read readPartFunc, timeout time.Duration) ([]partResult, error) {
-	for _, wallet := range wallets {
-		if _, err := hexfield.ParseAddress("wallet", wallet); err != nil {
+func packWallets(wallets []string) ([]byte, error) {
+	packed := make([]byte, 0, len(wallets)*common.AddressLength)
+	for _, text := range wallets {
+		wallet, err := hexfield.ParseAddress("wallet", text)
+		if err != nil {
 			return nil, err
 		}
+		packed = append(packed, wallet[:]...)
 	}
+	return packed, nil
+}
+
+// readParts is readValidParts after a check of wallets.
+func (c *Combined) readParts(ctx context.Context, wallets []string, read readPartFunc, timeout time.Duration) ([]partResult, error) {
+	if _, err := packWallets(wallets); err != nil {
+		return nil, err
+	}
+	return c.readValidParts(ctx, len(wallets), read, timeout)
+}
+
+// readValidParts reads all chains concurrently, and then again each whose response has become older than its max_lag meanwhile.
+// timeout, unless 0, bounds each read.
+func (c *Combined) readValidParts(ctx context.Context, walletCount int, read readPartFunc, timeout time.Duration) ([]partResult, error) {
 	results, indexes := make([]partResult, len(c.readers)), make([]int, len(c.readers))
 	for i := range indexes {
 		indexes[i] = i
@@ -121,7 +142,7 @@ func (c *Combined) readParts(ctx context.Context, wallets []string, read readPar
 			reads.Go(func() { c.readPart(ctx, index, read, timeout, &results[index]) })
 		}
 		reads.Wait()
-		if err := cmp.Or(ctx.Err(), c.findRefusal(results, len(wallets))); err != nil {
+		if err := cmp.Or(ctx.Err(), c.findRefusal(results, walletCount)); err != nil {
 			return nil, err
 		}
 		indexes = listExpiredParts(results)

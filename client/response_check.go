@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/ethereum/go-ethereum/common"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -31,8 +32,12 @@ func checkResponse(request, response any) error {
 	switch message := response.(type) {
 	case *bcrv1.BatchGetVerdictsResponse:
 		batch := request.(*bcrv1.BatchGetVerdictsRequest)
+		packedCount := len(batch.GetPackedWallets()) / common.AddressLength
 		if batch.GetOutline() {
-			return checkOutlines(len(batch.GetWallets()), message)
+			return checkOutlines(len(batch.GetWallets())+packedCount, message)
+		}
+		if packedCount > 0 {
+			return checkBatchSize("verdicts", len(message.GetVerdicts()), packedCount)
 		}
 		return checkWalletBatch("verdicts", batch.GetWallets(), message.GetVerdicts())
 	case *bcrv1.CertifyBookResponse:

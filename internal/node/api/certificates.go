@@ -55,7 +55,7 @@ func (r certifyingReplica) ReadVerdicts(
 		if err := read(view); err != nil {
 			return nil, err
 		}
-		return evaluateBatch(ctx, wallets, func(ctx context.Context, chunk []common.Address) ([]*bcrv1.Verdict, error) {
+		return evaluateBatch(ctx, wallets, walletsPerTask, func(ctx context.Context, chunk []common.Address) ([]*bcrv1.Verdict, error) {
 			return r.reads.verdicts.Evaluate(ctx, view, policy, getTime(), chunk...)
 		})
 	})

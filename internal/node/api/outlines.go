@@ -6,17 +6,15 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-// reduceToOutlines removes the fields in which the verdicts of a book mostly differ.
-func reduceToOutlines(verdicts []*bcrv1.Verdict) {
-	for _, verdict := range verdicts {
-		verdict.Wallet, verdict.Coverage, verdict.FinalHeight = "", nil, nil
-	}
-}
-
 // shareOutlines returns the distinct elements of outlines, and the index of each element among them.
 func shareOutlines(outlines []*bcrv1.Verdict) (distinct []*bcrv1.Verdict, indexes []uint32, err error) {
 	indexesByEncoding, encoded := map[string]uint32{}, []byte(nil)
+	indexesByMessage, indexes := map[*bcrv1.Verdict]uint32{}, make([]uint32, 0, len(outlines))
 	for _, outline := range outlines {
+		if index, isKnown := indexesByMessage[outline]; isKnown {
+			indexes = append(indexes, index)
+			continue
+		}
 		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded[:0], outline); err != nil {
 			return nil, nil, err
 		}
@@ -25,7 +23,7 @@ func shareOutlines(outlines []*bcrv1.Verdict) (distinct []*bcrv1.Verdict, indexe
 			index, distinct = uint32(len(distinct)), append(distinct, outline)
 			indexesByEncoding[string(encoded)] = index
 		}
-		indexes = append(indexes, index)
+		indexes, indexesByMessage[outline] = append(indexes, index), index
 	}
 	return distinct, indexes, nil
 }

@@ -50,7 +50,7 @@ func TestFilterOfAPolicyIsExpandedOnlyOnAWorker(t *testing.T) {
 func TestPanicInABatchFailsOnlyThatCall(t *testing.T) {
 	var err error
 	newAdmittedCall(admission.NewGate(admission.Config{}), func(ctx context.Context) {
-		_, err = evaluateBatch(ctx, make([]common.Address, 1), func(context.Context, []common.Address) ([]*bcrv1.Verdict, error) { panic("injected") })
+		_, err = evaluateBatch(ctx, make([]common.Address, 1), walletsPerTask, func(context.Context, []common.Address) ([]*bcrv1.Verdict, error) { panic("injected") })
 	})()
 	assert.Equal(t, apierror.Internal, apierror.ReasonOf(err))
 }

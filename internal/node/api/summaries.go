@@ -23,7 +23,7 @@ func (s *readService) GetSummaries(ctx context.Context, request *bcrv1.GetSummar
 		if err != nil {
 			return nil, err
 		}
-		summaries, err := evaluateBatch(ctx, wallets, func(ctx context.Context, chunk []common.Address) ([]*bcrv1.Summary, error) {
+		summaries, err := evaluateBatch(ctx, wallets, walletsPerTask, func(ctx context.Context, chunk []common.Address) ([]*bcrv1.Summary, error) {
 			return s.verdicts.Summarize(ctx, view, policy, getTime(), chunk...)
 		})
 		return &bcrv1.GetSummariesResponse{CommitIndex: uint64(view.CommitIndex()), Summaries: summaries}, err

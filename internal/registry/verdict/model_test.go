@@ -395,8 +395,13 @@ func (m *model) checkBatch(t *rapid.T, required *verdict.Policy) {
 	m.evaluator.RecordHead(view, now)
 	batch, err := m.evaluator.Evaluate(t.Context(), view, required, now, wallets...)
 	require.NoError(t, err)
+	outlines, err := m.evaluator.EvaluateOutlines(t.Context(), view, required, now, wallets...)
+	require.NoError(t, err)
 	for i, wallet := range wallets {
-		require.True(t, proto.Equal(readLinearizably(t, m.evaluator, m.Registry, required, wallet), batch[i]), "verdict %d of the batch differs", i)
+		expected := readLinearizably(t, m.evaluator, m.Registry, required, wallet)
+		require.True(t, proto.Equal(expected, batch[i]), "verdict %d of the batch differs", i)
+		expected.Wallet, expected.Coverage, expected.FinalHeight = "", nil, nil
+		require.True(t, proto.Equal(expected, outlines[i]), "outline %d differs", i)
 	}
 }
 

@@ -32,22 +32,11 @@ type summarizer struct {
 // Summarize returns the summaries of wallets, in the same order. The lag of the head is measured back from now. It fails if it lacks
 // the members of a claim or a header, so a count is never too small for that.
 func (e *Evaluator) Summarize(ctx context.Context, view *registry.View, required *Policy, now time.Time, wallets ...common.Address) ([]*bcrv1.Summary, error) {
-	run, err := e.beginEvaluation(ctx, view, required)
-	if err != nil {
-		return nil, err
-	}
-	defer run.releaseResources()
-	run.head = e.heads.findRequiredHead(view, required, now)
-	s, summaries := summarizer{evaluation: run}, make([]*bcrv1.Summary, len(wallets))
-	for i, wallet := range wallets {
-		if i%prefetchedWalletCount == 0 && len(wallets) > 1 {
-			run.reader.PrefetchWallets(wallets[i:min(i+prefetchedWalletCount, len(wallets))])
-		}
-		if summaries[i], err = s.summarizeWallet(ctx, wallet); err != nil {
-			return nil, err
-		}
-	}
-	return summaries, nil
+	var s summarizer
+	return evaluateWallets(ctx, e, view, required, now, wallets, func(run *evaluation, index int) (*bcrv1.Summary, error) {
+		s.evaluation = run
+		return s.summarizeWallet(ctx, wallets[index])
+	})
 }
 
 func (s *summarizer) summarizeWallet(ctx context.Context, wallet common.Address) (*bcrv1.Summary, error) {

@@ -75,28 +75,37 @@ func (e *Evaluator) ListClaims(ctx context.Context, view *registry.View, require
 func (e *Evaluator) evaluatePage(
 	ctx context.Context, view *registry.View, required *Policy, now time.Time, page *Page, wallets []common.Address,
 ) ([]*bcrv1.Verdict, error) {
+	messages := make([]bcrv1.Verdict, len(wallets))
+	// unclaimed has the verdict on the wallets without claims and events, by the result of claim.IsIndexedInData.
+	unclaimed := map[bool]*bcrv1.Verdict{}
+	return evaluateWallets(ctx, e, view, required, now, wallets, func(run *evaluation, index int) (*bcrv1.Verdict, error) {
+		if run.page.Size = maxNamedIDs; page != nil {
+			run.page, run.needsRepeatablePath = *page, true
+		}
+		return &messages[index], run.describeWallet(ctx, wallets[index], &messages[index], unclaimed)
+	})
+}
+
+// evaluateWallets returns the result of evaluate for the index of each of wallets. The lag of the head is measured back from now.
+func evaluateWallets[T any](
+	ctx context.Context, e *Evaluator, view *registry.View, required *Policy, now time.Time, wallets []common.Address, evaluate func(*evaluation, int) (T, error),
+) ([]T, error) {
 	run, err := e.beginEvaluation(ctx, view, required)
 	if err != nil {
 		return nil, err
 	}
 	defer run.releaseResources()
 	run.head = e.heads.findRequiredHead(view, required, now)
-	if run.page.Size = maxNamedIDs; page != nil {
-		run.page, run.needsRepeatablePath = *page, true
-	}
-	verdicts, messages := make([]*bcrv1.Verdict, len(wallets)), make([]bcrv1.Verdict, len(wallets))
-	// unclaimed has the verdict on the wallets without claims and events, by the result of claim.IsIndexedInData.
-	unclaimed := map[bool]*bcrv1.Verdict{}
-	for i, wallet := range wallets {
+	results := make([]T, len(wallets))
+	for i := range wallets {
 		if i%prefetchedWalletCount == 0 && len(wallets) > 1 {
 			run.reader.PrefetchWallets(wallets[i:min(i+prefetchedWalletCount, len(wallets))])
 		}
-		verdicts[i] = &messages[i]
-		if err := run.describeWallet(ctx, wallet, verdicts[i], unclaimed); err != nil {
+		if results[i], err = evaluate(run, i); err != nil {
 			return nil, err
 		}
 	}
-	return verdicts, nil
+	return results, nil
 }
 
 // describeWallet fills verdict. Only the series decide the verdict on a wallet without claims and events, so it is copied from unclaimed.
@@ -125,9 +134,15 @@ func (e *evaluation) describeWallet(ctx context.Context, wallet common.Address, 
 		}
 		decided = outcome{kind: first.GetKind(), reason: first.GetReason(), remedy: first.GetRemedy()}
 	}
-	verdict.Wallet, verdict.Frozen, verdict.ChainId, verdict.PolicyVersion = hexfield.FormatAddress(wallet), e.view.IsFrozen(), e.view.Source().ChainID, e.policy.version
-	verdict.Kind, verdict.Reason, verdict.Remedy, verdict.LookbackHeight = decided.kind, decided.reason, decided.remedy, e.start.height
+	verdict.Wallet = hexfield.FormatAddress(wallet)
+	e.setOutcome(verdict, decided)
 	return err
+}
+
+// setOutcome sets the fields that every verdict has, except the wallet.
+func (e *evaluation) setOutcome(verdict *bcrv1.Verdict, decided outcome) {
+	verdict.Frozen, verdict.ChainId, verdict.PolicyVersion = e.view.IsFrozen(), e.view.Source().ChainID, e.policy.version
+	verdict.Kind, verdict.Reason, verdict.Remedy, verdict.LookbackHeight = decided.kind, decided.reason, decided.remedy, e.start.height
 }
 
 // evaluateClaims sets the heights of verdict, and its coverage or gaps, from the loaded spans of a wallet without a proven event.
@@ -137,15 +152,10 @@ func (e *evaluation) evaluateClaims(verdict *bcrv1.Verdict) (outcome, error) {
 	if err != nil {
 		return outcome{}, err
 	}
-	decided, swept, history := e.decideOutcome(&frontiers), frontiers[sweptLayer], &e.layerSearches[finalLayer]
-	head := e.applyHeadAge(swept, frontiers[tailLayer])
-	verdict.FinalHeight, verdict.RequiredHeight = history.getLastHeight(), head.height
-	verdict.SweptHeight, verdict.SweptTimestamp = swept.getLastHeight(), swept.lastTimestamp
-	if decided.kind == bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
-		gaps, err := e.listGaps(frontiers[claimedLayer], claimed, head)
-		if err == nil {
-			err = e.describeGaps(gaps, verdict)
-		}
+	history := &e.layerSearches[finalLayer]
+	verdict.FinalHeight = history.getLastHeight()
+	decided, err := e.describeHeights(verdict, &frontiers, claimed)
+	if err != nil || decided.kind == bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
 		return decided, err
 	}
 	if !e.policy.isReachedBy(history.frontier) {
@@ -153,6 +163,21 @@ func (e *evaluation) evaluateClaims(verdict *bcrv1.Verdict) (outcome, error) {
 	}
 	if err == nil {
 		verdict.Coverage, err = e.describeCoverage(history)
+	}
+	return decided, err
+}
+
+// describeHeights is evaluateClaims after its searches, without the final height and the coverage.
+func (e *evaluation) describeHeights(verdict *bcrv1.Verdict, frontiers *frontierSet, claimed selection) (outcome, error) {
+	decided, swept := e.decideOutcome(frontiers), frontiers[sweptLayer]
+	head := e.applyHeadAge(swept, frontiers[tailLayer])
+	verdict.RequiredHeight, verdict.SweptHeight, verdict.SweptTimestamp = head.height, swept.getLastHeight(), swept.lastTimestamp
+	if decided.kind != bcrv1.VerdictKind_VERDICT_KIND_UNKNOWN {
+		return decided, nil
+	}
+	gaps, err := e.listGaps(frontiers[claimedLayer], claimed, head)
+	if err == nil {
+		err = e.describeGaps(gaps, verdict)
 	}
 	return decided, err
 }

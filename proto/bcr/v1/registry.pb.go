@@ -3339,7 +3339,9 @@ type BatchGetVerdictsRequest struct {
 	Wallets []string `protobuf:"bytes,2,rep,name=wallets,proto3" json:"wallets,omitempty"`
 	Policy  *Policy  `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Return outlines instead of verdicts. Most wallets of a book share one, so the response is far smaller.
-	Outline       bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
+	// In place of wallets, their addresses as 20 bytes each, which both sides handle faster.
+	PackedWallets []byte `protobuf:"bytes,5,opt,name=packed_wallets,json=packedWallets,proto3" json:"packed_wallets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3400,6 +3402,13 @@ func (x *BatchGetVerdictsRequest) GetOutline() bool {
 		return x.Outline
 	}
 	return false
+}
+
+func (x *BatchGetVerdictsRequest) GetPackedWallets() []byte {
+	if x != nil {
+		return x.PackedWallets
+	}
+	return nil
 }
 
 type BatchGetVerdictsResponse struct {
@@ -5745,12 +5754,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x13omit_full_gap_terms\x18\x04 \x01(\bR\x10omitFullGapTerms\"b\n" +
 	"\x12GetVerdictResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
-	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\xac\x01\n" +
+	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\xd3\x01\n" +
 	"\x17BatchGetVerdictsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\awallets\x18\x02 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
-	"\aoutline\x18\x04 \x01(\bR\aoutline\"\xc0\x01\n" +
+	"\aoutline\x18\x04 \x01(\bR\aoutline\x12%\n" +
+	"\x0epacked_wallets\x18\x05 \x01(\fR\rpackedWallets\"\xc0\x01\n" +
 	"\x18BatchGetVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\x12+\n" +
