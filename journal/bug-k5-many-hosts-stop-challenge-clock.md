@@ -32,3 +32,19 @@ guaranteed share, which that host's refusal never counted against the clock. In 
 
 The target was ten times the flood, and this is 4.3 times for a burst, and no more than 1.3 for a flood that lasts. I did not measure it on running processes. The rest needs a share of a tenth, which would be four refutations and six
 connections for each host, and so weaken P2 for refuters behind one proxy, or else ten times the memory and the connections. I did neither.
+
+## Why the flood was not raised tenfold
+
+On three replicas that shared four cores with the harness, neither existing workload stops the clock: it ran at 98.5% through `hostile-clients.json`, whose million invalid refutations come from one host, and at 100% through
+`stalled-refutations.json`. The harness has no workload of many hosts, so that threshold is still the test's: 253 hosts with 64 requests each.
+
+That number is the guarantee itself. Each host is promised 1/256 of the refutations' memory and of the connections, so 256 hosts that use their promise fill both, whatever they send. None of these options was built:
+
+| Option | Why not |
+|---|---|
+| Ten times the hosts with the same share | 160,000 connections and 2.5 GB of queued requests, on a replica of 4 GiB |
+| A tenth of the share | The clock would run while a proxy with seven refuters is refused. That weakens P2. |
+| A host that sends an invalid proof loses its share for a minute | It keeps P2, since that host could as well exceed its share. But it would raise only the measured flood: a refutation of a claim that was just settled is what honest watchers send, and fills the same pools, as do open streams. |
+| The share also bounds the rate of refutations that lose | Tenfold needs about 8 a second for each host, which an honest watcher exceeds in a market crash. |
+
+What remains is to identify refuters by something scarcer than an address. The designated watchers' reserved capacity does that, so they keep refuting through such a flood. Only finality waits.

@@ -90,3 +90,60 @@ A feed message above 4 KiB passes through two buffers of `net/http`, which shoul
 **A starved process may not recover.** With 300 watchers, five replicas and the source on four busy cores, the watchers were still timing out a minute after the load had ended, without TLS. The first message of a stream
 has a fixed timeout of 1 s and a call one of 750 ms, and each timeout costs a new connection. I infer that these attempts keep the run queue long, but have no profile of it. A longer backoff would delay the sweep
 after a real outage, so it stays a known issue.
+
+## The book's watchers
+
+The whole book had 300 watchers at 430 to 530 µs a claim on one machine, and at 854 on separate ones: 1.4 to 2.8 µs a check, against a target of 0.4.
+`BenchmarkSweep` in `harness/fullbook` replays a book to one process of backups without HTTP, and is silent for 2 s in the middle. Its chain here has 1M blocks and 50,000 wallets, so that a record is as
+large as on the full chain. All figures are CPU time on a virtual machine that seven other jobs shared, without hardware counters. Variants ran at the same time on the same cores.
+
+| Part of a check, ns | Roofline | Before | How the roofline is counted |
+|---|---|---|---|
+| Finding the groups of a claim with members (30% of the claims) | 60 | 370 | Five dependent cache lines, and 4.3 groups |
+| Their 8.6 ranks | 40 | 300 | 15 ns each |
+| Their tags | 15 | 85 | Two dense groups |
+| Coverage, hash and owner filter | 25 | 130 | One cache line |
+| Decoding the records | 20 | 90 | Seven varints |
+| Scopes, results, tasks and the scheduler | 40 | 215 | 200 bytes written, and three wakeups a message |
+| Sum | 200 | 1,190 | |
+
+### Repeated counts were the largest part, and no benchmark had them
+
+The replay took 1.2 µs, and a profile of a real cluster on saturated cores 7.4. Only a fifth of that profile was in first counts of backups. Each block gives the index a new checkpoint, which
+must be [compared](../docs/watcher.md#which-chain-is-counted) with the registry's: a linearizable read and a header proof. A count waited 10 ms for that. All its exact claims were then counted again after a backoff, with a
+checksum of every page, and with two allocations each. On an idle cluster the comparison takes less than 10 ms, so the cost appeared only under load, and added to it.
+
+Exact claims now wait for the comparison in a task of their own, for up to 1 s, and are counted again only if it does not prove them. A backup's repeated count trusts checksums as its first one does.
+With a comparison of 400 ms, a designated watcher counts 101 claims 101 times in place of 701. In one run each of 240 watchers at 4,000 claims a second on four saturated cores, a check fell from 7.4 to 1.07 µs.
+
+I first meant to let the count itself wait longer. That delays its false claims, and a source that hangs would stop a backup for that long in every block.
+
+A checker also remembered one proven checkpoint, by address. Each shard of an index has its own, so with eight shards most claims took the slow path. It now remembers all. That is not measured.
+
+### The count
+
+Counting the same 3,000 claims repeatedly was only 8% faster than counting 50,000, so here instructions set the time, and not memory. The earlier guess of cache misses was wrong for a process of many watchers.
+
+| Change, each after the previous one | ns for a count of the book | Kept |
+|---|---|---|
+| Before | 601 | |
+| A list is laid out once and in place, not three times for each rank. A short one is prefetched and tracked whole. The last two low values are compared without a branch. | 487 | yes |
+| A key range is one candidate, not one for each key that passes. A finished bisection leaves the batch. | 448 | yes |
+| No tags are read for an empty part of a group | 437 | yes |
+| A rank skips three words of buckets without a branch: in a chain; in parallel | 432; 415, against 413 | no |
+| `GOAMD64=v3`, after the first change | 584 against 583 (medians of a slower period) | no |
+| Varints of the feed are decoded without a branch on their length | 84 ns a record, against about 50 | no |
+
+With those three and one decoding for each message of a burst, the replay of 60,000 claims a second to 20 watchers took 844, 839 and 911 ns a check, against 1,025, 1,053 and 1,129.
+
+**It also found a cliff.** After the 2 s of silence, the backlog exceeded `maxBackupWeight`, because a packed claim of about 40 bytes weighed 128. The watchers deferred claims, and were 3.7, 5.1 and 4.5 s behind.
+At a weight of 48 they were 2.2, 2.2 and 2.4 s behind, of which 2 s are the silence, on about one core for all 20.
+
+### The index server
+
+Its cache was a Go map for each large segment. A lookup took 400 ns, and each request still searched the small segments and verified their pages. The reader now keeps whole counts until its segments change, in a ring
+in the order of their first request, which the other watchers then read sequentially. `BenchmarkServedCheck` fell from 1.46, 1.37 and 1.46 µs to 0.55, 0.56 and 0.52, against a target of 1.
+
+### Replicas
+
+The series feed searched the open series claims after every commit, up to 100 times a second on each replica. That was about 25 µs a claim at 8,000 a second. It now does so only after a series has changed. I did not measure it again.
