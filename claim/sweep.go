@@ -72,22 +72,22 @@ func AppendSweepRecords(dst []byte, records []SweepRecord) []byte {
 // DecodeSweepRecords appends the records of packed batches to dst.
 func DecodeSweepRecords(dst []SweepRecord, packed []byte) ([]SweepRecord, error) {
 	reader := varintReader{rest: packed}
-	var record SweepRecord
+	var sequence, commitIndex, throughHeight, deadlineClockMs uint64
 	for index := 0; len(reader.rest) > 0; index++ {
-		prefix := reader.readUnsigned()
-		isSplit := prefix&sweepIsSplit != 0
-		if prefix &^= sweepIsSplit; prefix&sweepStartsBatch != 0 {
-			record = SweepRecord{}
+		var fields [7]uint64
+		reader.readFields(&fields)
+		prefix := fields[0] &^ sweepIsSplit
+		if prefix&sweepStartsBatch != 0 {
+			sequence, commitIndex, throughHeight, deadlineClockMs = 0, 0, 0, 0
 		}
+		sequence, commitIndex = addDelta(sequence, fields[1]), addDelta(commitIndex, fields[2])
+		throughHeight, deadlineClockMs = addDelta(throughHeight, fields[5]), addDelta(deadlineClockMs, fields[6])
+		dst = append(dst, SweepRecord{})
+		record := &dst[len(dst)-1] // A composite literal would be built, and then copied.
 		record.MemberCount, record.HasSubject = uint32(prefix>>sweepFlagCount), prefix&sweepHasSubject != 0
-		record.Sequence = reader.readDelta(record.Sequence)
-		record.CommitIndex = reader.readDelta(record.CommitIndex)
-		record.FilterID = reader.readUnsigned()
-		record.FromHeight = reader.readUnsigned()
-		record.ThroughHeight = reader.readDelta(record.ThroughHeight)
-		record.DeadlineClockMs = reader.readDelta(record.DeadlineClockMs)
-		record.Subject, record.FromLogIndex, record.EndLogIndex = common.Address{}, 0, 0
-		if isSplit {
+		record.Sequence, record.CommitIndex, record.FilterID, record.FromHeight = sequence, commitIndex, fields[3], fields[4]
+		record.ThroughHeight, record.DeadlineClockMs = throughHeight, deadlineClockMs
+		if fields[0]&sweepIsSplit != 0 {
 			record.FromLogIndex, record.EndLogIndex = uint32(reader.readUnsigned()), uint32(reader.readUnsigned())
 		}
 		truncated := reader.failed || record.HasSubject && len(reader.rest) < common.AddressLength
@@ -97,7 +97,6 @@ func DecodeSweepRecords(dst []SweepRecord, packed []byte) ([]SweepRecord, error)
 		if record.HasSubject {
 			record.Subject, reader.rest = common.Address(reader.rest), reader.rest[common.AddressLength:]
 		}
-		dst = append(dst, record)
 	}
 	return dst, nil
 }

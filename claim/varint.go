@@ -18,11 +18,27 @@ func (r *varintReader) readUnsigned() uint64 {
 	return value
 }
 
-// readDelta is the inverse of appendDelta.
-func (r *varintReader) readDelta(previous uint64) uint64 {
-	zigzag := r.readUnsigned()
-	return previous + (zigzag>>1 ^ -(zigzag & 1))
+// readFields is readUnsigned for each element of fields, without a call for each.
+func (r *varintReader) readFields(fields *[7]uint64) {
+	packed, offset := r.rest, 0
+	for i := range fields {
+		if offset < len(packed) && packed[offset] < 0x80 {
+			fields[i] = uint64(packed[offset])
+			offset++
+			continue
+		}
+		value, size := binary.Uvarint(packed[offset:])
+		if size <= 0 {
+			r.rest, r.failed, *fields = nil, true, [7]uint64{}
+			return
+		}
+		fields[i], offset = value, offset+size
+	}
+	r.rest = packed[offset:]
 }
+
+// addDelta is the inverse of appendDelta.
+func addDelta(previous, zigzag uint64) uint64 { return previous + (zigzag>>1 ^ -(zigzag & 1)) }
 
 // appendDelta appends value as its signed difference from previous.
 func appendDelta(dst []byte, previous, value uint64) []byte {
