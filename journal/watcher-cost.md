@@ -133,6 +133,7 @@ Counting the same 3,000 claims repeatedly was only 8% faster than counting 50,00
 | A rank skips three words of buckets without a branch: in a chain; in parallel | 432; 415, against 413 | no |
 | `GOAMD64=v3`, after the first change | 584 against 583 (medians of a slower period) | no |
 | Varints of the feed are decoded without a branch on their length | 84 ns a record, against about 50 | no |
+| They are read in one call for each record, with a branch for those of one byte | 35, 42 and 32 ns a record, against 54, 57 and 53 | yes |
 
 With those three and one decoding for each message of a burst, the replay of 60,000 claims a second to 20 watchers took 844, 839 and 911 ns a check, against 1,025, 1,053 and 1,129.
 
