@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -65,7 +63,12 @@ const maxClockSkewMs = 500
 // PolicyFromProto validates message for a registry of source, and applies its defaults. now stands in for an absent
 // clock of the lender.
 func PolicyFromProto(message *bcrv1.Policy, source ledger.Source, now time.Time) (*Policy, error) {
-	filter, err := chainpolicy.ResolveChainFilter(source.ChainID, message.GetChainId(), message.GetBuiltin(), message.GetFilter())
+	return convertPolicy(message, message.GetBuiltin(), source, now)
+}
+
+// convertPolicy is PolicyFromProto with builtinReference in place of message.builtin.
+func convertPolicy(message *bcrv1.Policy, builtinReference string, source ledger.Source, now time.Time) (*Policy, error) {
+	filter, err := chainpolicy.ResolveChainFilter(source.ChainID, message.GetChainId(), builtinReference, message.GetFilter())
 	if err == nil {
 		err = checkPolicy(message, filter)
 	}
@@ -118,9 +121,7 @@ func ResolvePolicy(view *registry.View, message *bcrv1.Policy, now time.Time) (*
 	if err := cmp.Or(catalogErr, builtinErr); err != nil {
 		return nil, err
 	}
-	message = proto.CloneOf(message)
-	message.Builtin = builtin.Version
-	required, err := PolicyFromProto(message, view.Source(), now)
+	required, err := convertPolicy(message, builtin.Version, view.Source(), now)
 	if err == nil {
 		required.policyDate = catalog.Date
 	}
