@@ -19,6 +19,10 @@ const (
 	maxWorkerCount = 4096
 )
 
+// One goroutine starts at most about 60,000 requests a second, because most wake a thread. A schedule above maxUndividedRate
+// therefore runs in parts of partRate, each with its own bound on the requests in flight.
+const maxUndividedRate, partRate = 50_000, 12_500
+
 // Schedule is an open-loop schedule: request i is due i/Rate seconds after Start, or earlier by Surge, whatever happened to the others.
 type Schedule struct {
 	Start        time.Time
@@ -29,9 +33,26 @@ type Schedule struct {
 	MaxInFlight int
 }
 
+// RunInParts is Run for any rate. The requests of a part share a context, and with it a lock.
+func (s Schedule) RunInParts(ctx context.Context, send func(ctx context.Context, index int, scheduled time.Duration)) {
+	partCount := 1
+	if s.Rate > maxUndividedRate {
+		partCount = int(s.Rate / partRate)
+	}
+	RunConcurrently(partCount, func(partIndex int) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		s.runPart(ctx, partIndex, partCount, func(index int, scheduled time.Duration) { send(ctx, index, scheduled) })
+	})
+}
+
 // Run calls send for each request at its scheduled time, which it passes relative to Start. It returns when all
 // calls have returned, and starts no call after ctx ends.
 func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
+	s.runPart(ctx, 0, 1, send)
+}
+
+func (s Schedule) runPart(ctx context.Context, firstIndex, stride int, send func(index int, scheduled time.Duration)) {
 	getScheduledTime := func(index int) time.Duration {
 		return s.Surge.FromSteadyTime(time.Duration(float64(index) / s.Rate * float64(time.Second)))
 	}
@@ -41,7 +62,7 @@ func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.D
 		slots:   make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
 	}
 	defer workers.stopWorkers()
-	for index := range s.RequestCount {
+	for index := firstIndex; index < s.RequestCount; index += stride {
 		if wait.Sleep(ctx, getScheduledTime(index)-time.Since(s.Start)) != nil {
 			return
 		}

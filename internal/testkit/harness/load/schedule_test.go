@@ -1,6 +1,8 @@
 package load
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,4 +41,11 @@ func TestSurgeMultipliesTheRateOnlyForItsDuration(t *testing.T) {
 		schedule.Run(t.Context(), func(index int, _ time.Duration) { times[index] = time.Since(schedule.Start) / time.Millisecond })
 	})
 	require.Equal(t, []time.Duration{0, 250, 500, 750, 1000, 2000}, times)
+}
+
+func TestScheduleInPartsSendsEachRequestOnce(t *testing.T) {
+	sendCounts := make([]int, 1001)
+	schedule := Schedule{Start: time.Now(), Rate: 100_000, RequestCount: len(sendCounts)}
+	schedule.RunInParts(t.Context(), func(_ context.Context, index int, _ time.Duration) { sendCounts[index]++ })
+	require.Equal(t, slices.Repeat([]int{1}, len(sendCounts)), sendCounts)
 }
