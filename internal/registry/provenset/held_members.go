@@ -2,6 +2,7 @@ package provenset
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -49,11 +50,12 @@ func (u *updater) markHeldMembers(outline *registry.ClaimOutline) (isHeld []bool
 	return u.isHeld, err
 }
 
-// removeHeldMembers returns the members whose element of isHeld is false or absent.
-func removeHeldMembers(members claim.Members, isHeld []bool) (remaining claim.Members) {
-	if isHeld == nil {
+// removeHeldMembers returns the members whose element of isHeld is false or absent. The result is valid until the next call.
+func (u *updater) removeHeldMembers(members claim.Members, isHeld []bool) claim.Members {
+	if !slices.Contains(isHeld, true) {
 		return members
 	}
+	remaining := slices.Grow(u.newMembers[:0], len(members))
 	for _, isRemoved := range isHeld {
 		size := ledger.GetPackedSize(members)
 		if !isRemoved {
@@ -61,5 +63,6 @@ func removeHeldMembers(members claim.Members, isHeld []bool) (remaining claim.Me
 		}
 		members = members[size:]
 	}
-	return append(remaining, members...)
+	u.newMembers = append(remaining, members...)
+	return u.newMembers
 }

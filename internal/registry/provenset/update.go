@@ -27,6 +27,7 @@ type updateBuffers struct {
 	encoded      []byte
 	positions    []claim.Bound
 	isHeld       []bool
+	newMembers   claim.Members
 }
 
 // updater changes a store. It commits its batch before it reads a wallet that the batch has changed.
@@ -163,7 +164,7 @@ func (u *updater) mergeClaim(outline *registry.ClaimOutline, body registry.Body,
 	var streams streamGroups
 	members, bodyErr := readMembers(body)
 	if bodyErr == nil {
-		members = removeHeldMembers(members, isHeld)
+		members = u.removeHeldMembers(members, isHeld)
 		bodyErr = visitMembers(members, func(event *ledger.Event, _ []byte) { streams.addMember(outline, event) })
 	}
 	if bodyErr != nil {
@@ -177,6 +178,10 @@ func (u *updater) mergeClaim(outline *registry.ClaimOutline, body registry.Body,
 		}
 	}
 	if len(gained) == 0 || 2*len(gained) >= int(outline.MemberCount) {
+		return true, nil
+	}
+	if len(gained) == streams.memberCount { // As is usual once the held members are removed.
+		u.putValue(makeExtractKey(outline.Sequence), bodycodec.CompressMembers(members))
 		return true, nil
 	}
 	slices.SortFunc(gained, claim.Bound.Compare)
@@ -197,13 +202,14 @@ type streamGroup struct {
 
 // streamGroups divides the members of one claim by stream.
 type streamGroups struct {
-	groups  []*streamGroup
-	indexed map[stream]*streamGroup
-	last    *streamGroup
+	groups      []*streamGroup
+	indexed     map[stream]*streamGroup
+	last        *streamGroup
+	memberCount int
 }
 
 func (g *streamGroups) addMember(outline *registry.ClaimOutline, event *ledger.Event) {
-	if len(event.Topics) == 0 { // No filter matches it.
+	if g.memberCount++; len(event.Topics) == 0 { // No filter matches it.
 		return
 	}
 	selected := stream{claim.TermGroup{Contract: event.Contract, Topic0: event.Topics[0], Slots: claim.MatchSubject(event, outline.Wallet)}, outline.UnfreezeEpoch}
