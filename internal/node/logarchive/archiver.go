@@ -167,21 +167,23 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 		return err
 	}
 	store := epochStore{bucket, a.target.epoch, a.codec}
-	var stored head
-	if err := store.getJSON(pollCtx, headKey, &stored); errors.Is(err, archive.ErrNotFound) {
-		a.stopUpload() // The objects that its head counts may have been deleted too, so the next writer starts with a checkpoint.
-	} else if err != nil && !errors.Is(err, errDamaged) {
+	if err := a.readHead(pollCtx, store); err != nil {
 		return err
 	}
-	a.recordHead(stored)
-	switch {
-	case a.upload != nil && a.upload.shouldYield(status, stored.WriterID):
+	isTakeoverDue := func() bool {
+		return a.upload == nil && status.Refusal == nil && time.Since(a.changeTime) > getTakeoverDelay(status, a.lastHead.WriterID)
+	}
+	if a.upload != nil && a.upload.shouldYield(status, a.lastHead.WriterID) {
 		a.stopUpload()
-	case a.upload == nil && status.Refusal == nil && time.Since(a.changeTime) > getTakeoverDelay(status, stored.WriterID):
+	} else if isTakeoverDue() {
+		// During an outage every replica waits in this write. Without the second read, each would then upload the whole backlog.
 		if err := store.putMarker(pollCtx); err != nil {
 			return err
 		}
-		a.upload = startUpload(ctx, &a.shared, store, stored, status)
+		if err := a.readHead(pollCtx, store); err != nil || !isTakeoverDue() {
+			return err
+		}
+		a.upload = startUpload(ctx, &a.shared, store, a.lastHead, status)
 	}
 	if a.upload == nil {
 		return nil
@@ -190,6 +192,18 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 	written.WriterID, written.WriteMs = status.ID, time.Now().UnixMilli()
 	a.recordHead(written)
 	return store.putJSON(pollCtx, headKey, written)
+}
+
+// readHead records a missing or damaged head as the zero value.
+func (a *Archiver) readHead(ctx context.Context, store epochStore) error {
+	var stored head
+	if err := store.getJSON(ctx, headKey, &stored); errors.Is(err, archive.ErrNotFound) {
+		a.stopUpload() // The objects that its head counts may have been deleted too, so the next writer starts with a checkpoint.
+	} else if err != nil && !errors.Is(err, errDamaged) {
+		return err
+	}
+	a.recordHead(stored)
+	return nil
 }
 
 func (a *Archiver) recordHead(current head) {
