@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 )
 
 const (
@@ -52,7 +53,8 @@ func repeatWhileSilent[Result any](
 	isSilent := func(int) bool { return time.Since(*lastDataAt.Load()) >= sourceRepeatDelay }
 	var results [maxSourceAttempts]Result
 	var failures [maxSourceAttempts]error
-	winnerIndex, _ := hedgeCalls(ctx, maxSourceAttempts, sourceRepeatDelay, isSilent, func(ctx context.Context, index int) error {
+	hedge := parallel.Hedge{Delay: sourceRepeatDelay, MayOverlap: isSilent, MayRepeat: apierror.IsRetryable}
+	winnerIndex, _ := hedge.Call(ctx, maxSourceAttempts, func(ctx context.Context, index int) error {
 		if results[index], failures[index] = call(ctx, source); index > 0 && apierror.IsRetryable(failures[index]) {
 			return failures[index] // The first attempt may still succeed. Its end is always an answer.
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 	"github.com/wuyan-lending/bcr/internal/urllist"
@@ -222,7 +223,8 @@ func CallSources[Result any](
 		return wrongAnswerAt == nil || time.Since(*wrongAnswerAt) >= maxDemotion
 	}
 	var isShardOverloaded atomic.Bool
-	winnerIndex, failures := hedgeCalls(ctx, len(sources), hedgeDelay, mayOverlap, func(ctx context.Context, index int) (err error) {
+	hedge := parallel.Hedge{Delay: hedgeDelay, MayOverlap: mayOverlap, MayRepeat: apierror.IsRetryable}
+	winnerIndex, failures := hedge.Call(ctx, len(sources), func(ctx context.Context, index int) (err error) {
 		if sources[index].onlyForwards && isShardOverloaded.Load() {
 			return errNotForwarded
 		}
