@@ -46,3 +46,21 @@ small requests, on 10 connections:
 
 It gains nothing at the MTU of a wide-area network, where slow start is the limit, so it was not built. Clients should
 submit large claims to a replica in their own site: the body that then crosses is a sixteenth of the request.
+
+## Three zones on the path with packs
+
+Five processes and the generator shared four cores of a machine whose load average was 75 to 200, so the processors were the limit, and runs differ widely. `smoke` ran alternately with `three-zones`, for 12 to 15 s.
+
+| Offered a second | One zone | Three zones |
+|---|---|---|
+| 4,000: sealed a second | 2,554, 2,175, 2,768 | 2,356, 1,943, 1,905 |
+| 4,000: clock rate | 98%, 88%, 98% | 76%, 76%, 87% |
+| 1,700, about 70% of that: seal p99, ms | Not measured | 2,263, 1,191, 618 |
+| 1,000: seal p50; p99, ms | 52; 159 and 53; 169 | 218; 392 and 204; 381 |
+
+That is 92%, 89% and 69% of one zone, against a target of 90%, and one run of three met the p99 of 1 s. No run had an election, a violation or a `RECOVERING` refusal. These runs cannot separate the delay from the other work
+on the machine, and say nothing about 11,000 claims a second. The clock's lower rate under overload was not examined.
+
+`wide-area` at 500 a second had a seal p50 of 250 ms and a p99 of 527 ms, in one run.
+
+The report's "time with CLEAN" falls to 35% in three zones, with a longest gap of 446 ms. It counts every gap of 250 ms between two answers, which a read of two round trips probably reaches by itself.
