@@ -1,11 +1,12 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
-import { requireField } from "./errors.js";
+import { RegistryError, requireField } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
 import { createBatchOpener, type FollowOptions, followVerdicts } from "./follow.js";
 import { routeThroughGateways } from "./gateways.js";
 import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
+import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import type { Summary } from "./generated/bcr/v1/summary_pb.js";
 import type { Policy, Verdict } from "./generated/bcr/v1/verdict_pb.js";
@@ -13,6 +14,24 @@ import { applyLocalClock, getBuiltinPolicy, getPolicyDate } from "./policy.js";
 
 /** Keeps a response of the largest verdicts within a replica's limit. */
 export const verdictBatchSize = 2000;
+
+/** Concatenates the results of readBatch for consecutive parts of wallets. It halves a batch that exceeds a replica's limit. */
+export async function readInBatches<Result>(
+  wallets: readonly string[],
+  readBatch: (batch: string[]) => Promise<Result[]>,
+  batchSize = verdictBatchSize,
+): Promise<Result[]> {
+  const results: Result[] = [];
+  for (let offset = 0; offset < wallets.length; offset += batchSize) {
+    const batch = wallets.slice(offset, offset + batchSize);
+    const readHalves = (error: unknown) => {
+      if (!(error instanceof RegistryError) || error.reason !== Reason.LIMIT_EXCEEDED || batch.length < 2) throw error;
+      return readInBatches(batch, readBatch, Math.ceil(batch.length / 2));
+    };
+    results.push(...(await readBatch(batch).catch(readHalves)));
+  }
+  return results;
+}
 
 export interface ClientOptions extends FailoverOptions {
   replicaUrls: readonly string[];
@@ -71,23 +90,17 @@ export class Client {
   }
 
   /** getVerdict for any number of wallets, in their order. */
-  async getVerdicts(wallets: readonly string[], policy: Policy, options?: CallOptions): Promise<Verdict[]> {
-    const verdicts: Verdict[] = [];
-    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
-      const request = { wallets: wallets.slice(offset, offset + verdictBatchSize), policy: applyLocalClock(policy) };
-      verdicts.push(...(await this.registry.batchGetVerdicts(request, options)).verdicts);
-    }
-    return verdicts;
+  getVerdicts(wallets: readonly string[], policy: Policy, options?: CallOptions): Promise<Verdict[]> {
+    const readBatch = async (batch: string[]) =>
+      (await this.registry.batchGetVerdicts({ wallets: batch, policy: applyLocalClock(policy) }, options)).verdicts;
+    return readInBatches(wallets, readBatch);
   }
 
   /** Returns the event counts of any number of wallets, in their order. Pass each to checkBounds. */
-  async getSummaries(wallets: readonly string[], policy: Policy, options?: CallOptions): Promise<Summary[]> {
-    const summaries: Summary[] = [];
-    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
-      const request = { wallets: wallets.slice(offset, offset + verdictBatchSize), policy: applyLocalClock(policy) };
-      summaries.push(...(await this.registry.getSummaries(request, options)).summaries);
-    }
-    return summaries;
+  getSummaries(wallets: readonly string[], policy: Policy, options?: CallOptions): Promise<Summary[]> {
+    const readBatch = async (batch: string[]) =>
+      (await this.registry.getSummaries({ wallets: batch, policy: applyLocalClock(policy) }, options)).summaries;
+    return readInBatches(wallets, readBatch);
   }
 
   /** Returns a summary that a majority of the replicas has signed. Pass the certificate to verifySummary. */

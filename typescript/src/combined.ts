@@ -1,6 +1,6 @@
 import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
-import { verdictBatchSize } from "./client.js";
+import { readInBatches, verdictBatchSize } from "./client.js";
 import { mergeChainStreams } from "./combined-follow.js";
 import { combineParts, createUnavailablePart, getMaxLagMs, partTimeoutMs, type RequiredChain } from "./combined-rule.js";
 import { RegistryError, requireField } from "./errors.js";
@@ -141,17 +141,14 @@ export class CombinedClient {
   }
 
   /** Returns the sum over all chains for any number of wallets. Unlike a verdict, it rejects if a chain gives no summary. */
-  async getSummaries(wallets: readonly string[], options?: CallOptions): Promise<CombinedSummary[]> {
-    const summaries: CombinedSummary[] = [];
-    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
-      const batch = wallets.slice(offset, offset + verdictBatchSize);
+  getSummaries(wallets: readonly string[], options?: CallOptions): Promise<CombinedSummary[]> {
+    return readInBatches(wallets, async (batch) => {
       const results = await this.#readParts(batch, options, async ({ registry, policy }) => ({
         ...(await registry.getSummaries({ wallets: batch, policy: applyLocalClock(policy) }, options)),
         verdicts: [],
       }));
-      summaries.push(...batch.map((_, walletIndex) => this.#combineSummaries(results, walletIndex)));
-    }
-    return summaries;
+      return batch.map((_, walletIndex) => this.#combineSummaries(results, walletIndex));
+    });
   }
 
   /** Has each chain sign its part of a summary. Pass the certificate to verifyCombinedSummary. */

@@ -24,15 +24,19 @@ type heightTallies [bcrv1.EventKind_EVENT_KIND_OTHER + 1]heightTally
 // summarizer is an evaluation that summarizes one wallet after another.
 type summarizer struct {
 	*evaluation
+	chargeEvents func(int) error
 	// times is nil until a summary needs a timestamp. It then includes headHeight.
 	times      BlockTimes
 	headHeight uint64
 }
 
 // Summarize returns the summaries of wallets, in the same order. The lag of the head is measured back from now. It fails if it lacks
-// the members of a claim or a header, so a count is never too small for that.
-func (e *Evaluator) Summarize(ctx context.Context, view *registry.View, required *Policy, now time.Time, wallets ...common.Address) ([]*bcrv1.Summary, error) {
-	var s summarizer
+// the members of a claim or a header, so a count is never too small for that. It also fails with the error of chargeEvents, which
+// may be nil, and receives the number of the events that it has read.
+func (e *Evaluator) Summarize(
+	ctx context.Context, view *registry.View, required *Policy, now time.Time, chargeEvents func(int) error, wallets ...common.Address,
+) ([]*bcrv1.Summary, error) {
+	s := summarizer{chargeEvents: chargeEvents}
 	return evaluateWallets(ctx, e, view, required, now, wallets, func(run *evaluation, index int) (*bcrv1.Summary, error) {
 		s.evaluation = run
 		return s.summarizeWallet(ctx, wallets[index])
@@ -121,6 +125,9 @@ func (s *summarizer) tallyEvents(ctx context.Context, wallet common.Address) (ta
 	query.EventQuery, query.IsNarrowed = narrowed, true
 	for {
 		positions, err := s.tallyBatch(query, &tallies)
+		if err == nil && s.chargeEvents != nil {
+			err = s.chargeEvents(len(positions))
+		}
 		if len(positions) < countBatchSize || err != nil {
 			return tallies, err
 		}

@@ -85,7 +85,7 @@ func TestSummariesMatchANaiveModelAndTheOracle(t *testing.T) {
 				required.Lookback = 0
 			}
 			m.evaluator.RecordHead(view, now)
-			summaries, err := m.evaluator.Summarize(t.Context(), view, required, now, modelWallets...)
+			summaries, err := m.evaluator.Summarize(t.Context(), view, required, now, nil, modelWallets...)
 			require.NoError(t, err)
 			return required, summaries
 		}
@@ -125,7 +125,7 @@ func TestSummaryWithoutNeededMembersFails(t *testing.T) {
 		return claim.Members{}, apierror.New(apierror.Unavailable, "the archive is down")
 	}), state)
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 2}
-	_, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), registrytest.Borrower)
+	_, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), nil, registrytest.Borrower)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
 }
 
@@ -140,7 +140,16 @@ func TestSummaryCountsMoreEventsThanOneQueryHolds(t *testing.T) {
 	state.Seal(state.NewSeriesClaim(0, 29))
 	state.Seal(state.NewClaim(80, blockCount-1))
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: blockCount - 1}
-	summaries, err := useChainTimes(verdict.NewEvaluator(loadInlineMembers), state).Summarize(t.Context(), state.View(), required, time.Now(), registrytest.Borrower)
+	evaluator, chargedCount := useChainTimes(verdict.NewEvaluator(loadInlineMembers), state), 0
+	chargeEvents := func(eventCount int) error {
+		if chargedCount += eventCount; chargedCount > blockCount*eventsPerBlock {
+			return apierror.New(apierror.LimitExceeded, "too many events")
+		}
+		return nil
+	}
+	summaries, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), chargeEvents, registrytest.Borrower)
 	require.NoError(t, err)
 	require.EqualValues(t, blockCount*eventsPerBlock, summary.ComputeTotal(summaries[0].GetTallies()).GetCount())
+	_, err = evaluator.Summarize(t.Context(), state.View(), required, time.Now(), chargeEvents, registrytest.Borrower)
+	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
 }

@@ -183,7 +183,8 @@ type RegistryServiceClient interface {
 	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
 	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
-	// Counts the events of GetHistory for up to 10,000 wallets. It is UNAVAILABLE if the replica cannot read one of those events.
+	// Counts the events of GetHistory for up to 10,000 wallets, which together have at most 1M, or for one with any number. It is
+	// UNAVAILABLE if the replica cannot read one of those events.
 	GetSummaries(context.Context, *v1.GetSummariesRequest) (*v1.GetSummariesResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
@@ -830,7 +831,8 @@ type RegistryServiceHandler interface {
 	ListRequiredMembers(context.Context, *v1.ListRequiredMembersRequest) (*v1.ListRequiredMembersResponse, error)
 	// Returns one page of a wallet's matching events at the heights that final claims and series cover.
 	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
-	// Counts the events of GetHistory for up to 10,000 wallets. It is UNAVAILABLE if the replica cannot read one of those events.
+	// Counts the events of GetHistory for up to 10,000 wallets, which together have at most 1M, or for one with any number. It is
+	// UNAVAILABLE if the replica cannot read one of those events.
 	GetSummaries(context.Context, *v1.GetSummariesRequest) (*v1.GetSummariesResponse, error)
 	// Reports the answering replica's own view. It needs no quorum.
 	GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error)
