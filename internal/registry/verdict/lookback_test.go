@@ -110,6 +110,15 @@ func TestPlanUnderALookbackClaimsOnlyWhatTheVerdictNeeds(t *testing.T) {
 	require.Equal(t, []uint64{10, 12}, b.planBounds())
 }
 
+func TestPlanRefusesAWindowThatOutlastsTheLookback(t *testing.T) {
+	b := newBorrower(t, 100)
+	b.request.Policy.LookbackMs, b.request.WindowMs = b.toMs(4), b.toMs(4)
+	_, err := b.tryPlan()
+	require.Equal(t, apierror.WindowOutOfRange, apierror.ReasonOf(err))
+	b.request.WindowMs = b.toMs(3)
+	require.Equal(t, []uint64{4, 9}, b.planBounds())
+}
+
 func TestHistoryKeepsTheStartOfItsFirstPage(t *testing.T) {
 	state := registrytest.New(t)
 	for range 10 {

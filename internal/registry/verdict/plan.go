@@ -167,6 +167,10 @@ func (p *planner) checkWindow(ctx context.Context) error {
 	if p.maxAgeMs == 0 || windowMs <= minWindowMs || p.policy.IgnoresSeries || p.hasActiveSeries(p.scope.ThroughHeight+1, p.lender.getSelection(claimedLayer)) {
 		return nil
 	}
+	if lookback := p.lender.Lookback; lookback != 0 && convertDuration(windowMs, 0) >= lookback {
+		return apierror.New(apierror.WindowOutOfRange, "window %s must be below lookback %s: no series continues the claim, so its blocks would have left that once it is final",
+			convertDuration(windowMs, 0), lookback)
+	}
 	maxWindowMs, err := p.getMaxWindowMs(ctx)
 	if err != nil || maxWindowMs < int64(minWindowMs) || windowMs <= uint64(maxWindowMs) {
 		return err
