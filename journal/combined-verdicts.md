@@ -40,6 +40,8 @@ Following 2M wallets on four chains, all on 3 cores, showed two mistakes. While 
 of CPU time, and no row within 45 s. And a start that took over 15 s counted as silence, which wrote 2M `UNKNOWN` rows. With both fixed, every wallet had a row after 32 s. 220,000 stayed
 `CHAIN_UNAVAILABLE`; in a second run the cause was mostly the admission limit of a chain's only replica, so that size needs more replicas. 500,000 wallets were all `CLEAN` within 8 s, and on one chain within 4 s.
 
+Over HTTP, a replica runs the same follower as one more client, and passes on its responses. A stream ends with that replica's shutdown, and not with its chain's quorum, since it must still report the other chains' events.
+
 ## Time against the slowest chain
 
 The target is 1.2. `test/web/combined.benchmark.js` alternates both calls; the Go rows are from a throwaway program of the same shape. Each chain has one replica and a series from height 0.
@@ -67,9 +69,32 @@ The ratios below 1 are not like for like: a book of one chain has each wallet's 
 The worst gap was the CLI's book: 17.5 s for four chains against 6.6 to 7.2 s. A third of the lender's CPU time decoded verdicts that differ only in their wallet. *Outlines* send each distinct
 verdict once, without wallet and coverage. By themselves they cut the lender's CPU time from 19.6 to 8.6 s, where one chain's book takes 7.7 to 9.2, and the four replicas' from 20.6 to 17.3 s.
 
+### Outlines without whole verdicts
+
+Each replica still needed about 2 µs for a wallet. 38% of that was evaluation, and 16% found the distinct outlines by their encoding. Comparing chosen fields would merge different verdicts once a field is added. So the evaluator
+shares an outline by its *inputs*, the frontiers, and builds no coverage. Parsing the addresses as text was then a quarter of a replica's time, and encoding them for each chain a quarter of the lender's.
+
+Four chains and the lender on four cores, 2M wallets without claims, at a load of 70 to 90. Three runs each, in seconds; the versions were not alternated.
+
+| | Go, `GetOutlines` | The four replicas' CPU time | The lender's | CLI, four chains / one |
+|---|---|---|---|---|
+| Before | 4.7 to 5.9 | 14.2 to 15.3 | 2.2 to 2.8 | 1.2 to 1.7 |
+| `EvaluateOutlines`, in tasks of 512 wallets | 3.6 to 4.5 | 9.0 | 2.3 to 2.8 | |
+| Also `packed_wallets`, and no large key for a wallet without claims | 1.6 to 1.8 | 3.8 | 1.2 to 1.4 | 0.80 to 0.92 |
+
+One chain takes 2.1 to 3.5 s in Go for whole verdicts, and 0.8 to 1.0 s for outlines. Against the latter the ratio is still 1.6 to 2.3, because one chain's outlines became faster too.
+
+The benchmark again, with 1M wallets:
+
+| | Two chains, a core each | Four chains on 3 cores |
+|---|---|---|
+| CLI, CSV | 2.6 (2.4 to 2.7) / 4.0 s = 0.65 | 3.4 (2.6 to 3.5) / 3.8 = 0.90 |
+| CLI, JSON Lines | 3.6 (3.0 to 3.7) / 5.0 = 0.71 | 5.5 (4.0 to 6.2) / 5.0 = 1.10 |
+| HTTP, outlines on both sides | 3.2 (2.6 to 3.4) / 2.6 = **1.23** | 3.1 (2.9 to 3.9) / 1.8 = **1.69** |
+| TypeScript, `getOutlines` against `getVerdicts` | 5.1 (3.3 to 5.6) / 14.0 = 0.36 | 6.7 (4.6 to 9.1) / 10.7 = 0.63 |
+
 What stands in the way:
 
-- Each replica needs about 2 µs for a wallet, so chains that share saturated cores add up. 38% of that is evaluation, and 16% finds the distinct outlines by their encoding. Comparing chosen fields would be faster, but would
-  merge different verdicts once a field is added.
+- Each replica needs 0.5 µs for a wallet, so chains that share saturated cores add up.
 - The replica that serves an HTTP call also decodes and forwards every batch, on its own chain's core.
 - One wallet costs the caller 0.3 to 1.7 ms for each further chain, on one thread in TypeScript. Sending the filter encoded and without descriptions gave 7.9 instead of 8.5 ms, and was not kept.

@@ -18,6 +18,8 @@ A table gives, for each built-in event, the data word of each amount and the slo
 A test checks the table against the declarations' layouts, which cannot show that two amounts are swapped. The positions for Aave v4 and Morpho Midnight were compared with published declarations; the others,
 and the addresses of the seven tokens, were written from memory, and the addresses pass their EIP-55 checksums. An event that names only a market, as in Morpho Blue and Compound v2, gets base units.
 
+The explorer and the TypeScript package get that table as JSON, and each has a decoder of about 15 lines. A call that returns decoded events would need none, but the borrower's page shows events that no registry has yet.
+
 ## A proof of any event
 
 `bcr evidence event` reuses the refutation's bundle with a scope in place of the claim. The file's author chooses that scope, and could name the liquidator's slot. So `verify` says separately whether the wallet

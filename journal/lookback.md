@@ -49,5 +49,5 @@ One replica, the `medium` chain with a series from height 0, everything on four 
 
 ## Limits
 
-- A claim whose window exceeds the lookback never counts unless a series continues it. The policy's `min_window` is refused then, but a borrower's own `--window` is not.
+- Final coverage must be younger than the lookback as well as `max_age`. Plans time their renewals by `max_age` alone, which matters only for a lookback of under a day.
 - A signer's read is later than the proposer's, so its start can be a few blocks later. Only the proposer has then read those blocks.
