@@ -100,7 +100,7 @@ groups:
         annotations:
           summary: A replica has lacked sealed packs for 15 minutes.
       - alert: BcrArchiveLagging
-        expr: min by (chain, job) (bcr_archive_lag_seconds) > 5
+        expr: min by (chain, job) (bcr_archive_lag_seconds > 0) > 5 # A replica reports 0 until it has recovered.
         for: 1m
         labels: {severity: warning}
         annotations:
