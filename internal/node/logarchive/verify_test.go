@@ -100,20 +100,38 @@ func TestPacksAreVerifiedOnlyOnceTheArchiveHasThemAll(t *testing.T) {
 	require.EqualValues(t, 3, number)
 }
 
-func TestPackThatWasSealedFromTheArchiveIsReadBack(t *testing.T) {
-	f := newPackFixture(t, true)
+// sealLostPack seals a pack from the archive, which lacks it.
+func (f *packFixture) sealLostPack(t *testing.T) (content []byte) {
 	content, seal := make([]byte, packBytes+1), f.state.BuildSeal(f.state.NewClaim(0, 20))
 	seal.BodyOffset, seal.BodySize = 1, 1
 	reference := &registry.PackReference{Name: packcodec.ComputeName(content), Size: packBytes + 1, KeepUntilIndex: 1000, ArchiveIndex: f.state.View().GetArchive().URLIndex}
 	f.state.MustApply(registry.EncodeSealBatch(reference, []*registry.Seal{seal}))
 	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	return content
+}
+
+func TestPackThatWasSealedFromTheArchiveIsReadBack(t *testing.T) {
+	f := newPackFixture(t, true)
+	content := f.sealLostPack(t)
 	_, err := f.verifyOnce(t)
 	require.ErrorIs(t, err, errIrreparable)
 
-	require.NoError(t, f.store.bucket.Put(t.Context(), archive.GetPackKey(reference.Name), content))
+	require.NoError(t, f.store.bucket.Put(t.Context(), archive.GetPackKey(packcodec.ComputeName(content)), content))
 	number, err := f.verifyOnce(t)
 	require.NoError(t, err)
 	require.EqualValues(t, 4, number)
+}
+
+// Expected to fail: the intact packs should be evicted. The test passes while the state can record only a prefix of the packs as verified.
+func TestKnownIssueLostPackStopsEviction(t *testing.T) {
+	f := newPackFixture(t, true)
+	f.sealLostPack(t)
+	seal := f.state.BuildSeal(f.state.NewClaim(0, 20))
+	seal.BodyOffset, seal.BodySize = 1, 1
+	f.state.MustApply(registry.EncodeSealBatch(&registry.PackReference{Name: f.packs[0].Name, Size: packBytes, KeepUntilIndex: 1000}, []*registry.Seal{seal}))
+	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	number, _ := f.verifyOnce(t)
+	require.Less(t, number, f.state.View().GetPackCount(), "the issue is fixed: remove its row from docs/known-issues.md")
 }
 
 func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {
