@@ -27,7 +27,7 @@ import (
 
 const (
 	minBackoff, maxBackoff = 20 * time.Millisecond, 200 * time.Millisecond
-	// A claim backs off longer after OVERLOADED, because each refused attempt takes capacity from a replica.
+	// A claim or a read backs off longer after OVERLOADED, because each refused attempt takes capacity from a replica.
 	minOverloadBackoff, maxOverloadBackoff = 80 * time.Millisecond, 640 * time.Millisecond
 	// maxRetryAfter bounds the wait that a server can ask for.
 	maxRetryAfter = 2 * time.Second
@@ -147,7 +147,7 @@ type failover struct {
 	// isAvoided reports that the replica at index has failed recently, like all that remain in this round.
 	isAvoided bool
 	backoff   wait.Backoff
-	// wasOverloaded and overloadBackoff are for a claim.
+	// wasOverloaded and overloadBackoff are for a claim or a read.
 	wasOverloaded   bool
 	overloadBackoff wait.Backoff
 }
@@ -235,9 +235,16 @@ func (r retrier) wrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // waitToResend reports whether a call may make another attempt after failure.
-func (r retrier) waitToResend(ctx context.Context, target *failover, isClaim bool, failure *apierror.Error, startTime time.Time) bool {
-	if isClaim && failure.Reason == apierror.Overloaded {
+func (r retrier) waitToResend(ctx context.Context, target *failover, spec connect.Spec, failure *apierror.Error, startTime time.Time) bool {
+	switch {
+	case failure.Reason != apierror.Overloaded:
+	case spec.Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure:
 		r.backOffClaim(ctx, target, failure, startTime)
+	case spec.IdempotencyLevel == connect.IdempotencyNoSideEffects:
+		if target.wasOverloaded { // The first refusal fails over at once.
+			_ = wait.Sleep(ctx, min(target.overloadBackoff.DrawDelay(), r.retryTimeout-time.Since(startTime))) // The result reports the end of ctx.
+		}
+		target.wasOverloaded = true
 	}
 	return ctx.Err() == nil && time.Since(startTime) <= r.retryTimeout
 }
@@ -258,7 +265,6 @@ func (r retrier) backOffClaim(ctx context.Context, target *failover, refusal *ap
 
 func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, startTime time.Time) (connect.AnyResponse, error) {
 	isWrite := request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
-	isClaim := request.Spec().Procedure == bcrv1connect.RegistryServiceSubmitClaimProcedure
 	// The load selects the replica of a batch, and not of each call, because every further request costs both sides.
 	procedure := request.Spec().Procedure
 	target := r.replicas.startFailoverAt(ctx, r.balancesLoad && isAlwaysMultiplexed(procedure), r.replicas.findOpenBatch(procedure))
@@ -289,7 +295,7 @@ func (r retrier) retryCall(ctx context.Context, next connect.UnaryFunc, request 
 			return nil, getOutcome(failure, mayBeApplied)
 		}
 		failure = target.limitDenialToOneReplica(request.Spec().Procedure, limitToOneURL(err, failure), mayBeApplied)
-		if !apierror.IsRetryable(failure) || !target.selectNextReplica(ctx) || !r.waitToResend(ctx, &target, isClaim, failure, startTime) {
+		if !apierror.IsRetryable(failure) || !target.selectNextReplica(ctx) || !r.waitToResend(ctx, &target, request.Spec(), failure, startTime) {
 			return nil, getOutcome(failure, mayBeApplied)
 		}
 	}

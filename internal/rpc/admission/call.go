@@ -2,8 +2,10 @@ package admission
 
 import (
 	"context"
+	"slices"
 
 	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
+	api "github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
 // Call is one call of a multiplexed request. Its class limits it like a request of its own.
@@ -13,7 +15,11 @@ type Call struct {
 }
 
 // callOverheadBytes is less than the overhead of a request, which has a connection.
-const callOverheadBytes = 16 * kib
+// A call of sharedReadProcedures usually shares its goroutine too. The reads that arrive during an election must fit: their refusals and resends
+// would take the processors from the others, and so keep the class full. See journal/overload.md.
+const callOverheadBytes, sharedReadOverheadBytes = 16 * kib, 4 * kib
+
+var sharedReadProcedures = []string{api.RegistryServiceGetVerdictProcedure, api.RegistryServicePlanClaimsProcedure, api.RegistryServiceListRequiredMembersProcedure}
 
 // WaitToStartCalls precedes the calls of a multiplexed request, and waits until their class has a slot. An error is a refusal.
 func WaitToStartCalls(ctx context.Context, procedure string, callCount int) error {
@@ -29,7 +35,11 @@ func StartCall(ctx context.Context, procedure string, byteCount int) (context.Co
 	target := parent.gate.classes[findLimits(procedure, false)]
 	call := &Call{exchange: exchange{gate: parent.gate, class: target, principal: parent.principal, address: parent.address}, parent: parent}
 	call.memory = target.memory.openLease(call.principal)
-	if !call.memory.acquireAmount(callOverheadBytes + protosize.MaxExpansion*byteCount) {
+	overheadBytes := callOverheadBytes
+	if slices.Contains(sharedReadProcedures, procedure) {
+		overheadBytes = sharedReadOverheadBytes
+	}
+	if !call.memory.acquireAmount(overheadBytes + protosize.MaxExpansion*byteCount) {
 		call.close()
 		return nil, nil, errFull
 	}
