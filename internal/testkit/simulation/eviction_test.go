@@ -71,6 +71,7 @@ func TestEvictionKeepsTheReplicasEqualThroughRandomFaults(t *testing.T) {
 				})
 			})
 			isLoaded = false
+			c.runFor(maxResponseTime) // Pending writes could have the pin refused.
 			leader, _ := c.getRoles()
 			pin := c.proposeCommand(leader, core.PriorityNormal, registry.EncodePinState())
 			require.NoError(t, c.waitForAnswer(pin))

@@ -51,6 +51,8 @@ type packWorld struct {
 	corruptNames map[*host][]common.Hash
 	// isChangingMembers is true while a membership command runs. The packs are then on a majority of the earlier voters only.
 	isChangingMembers bool
+	// dropsFetches keeps each pack on the replicas to which its gateway sent it.
+	dropsFetches bool
 }
 
 // packLocation is that of the content of a record.

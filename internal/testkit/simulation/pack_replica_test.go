@@ -133,6 +133,9 @@ func (r *packReplica) StartJob(work func() error, done func(error)) {
 func (r *packReplica) StartCall(call packcore.Call, done func([]byte, error)) {
 	var response []byte
 	r.host.cluster.callPackReplica(r.host.id, call.PeerID, call.Timeout, func(peer *packReplica, answer func(error)) {
+		if r.host.cluster.packs.dropsFetches {
+			return
+		}
 		peer.packCore.HandleGet(call.Request, func(content []byte, err error) {
 			response = content
 			answer(err)

@@ -53,7 +53,7 @@ func TestPackSimulationCatchesPlantedBugs(t *testing.T) {
 	const maxSeedCount = 10
 	for bug, runScenario := range map[plantedBug]func(*testing.T, uint64, plantedBug) *packFaults{
 		minorityWrite: runPackFaults, unsyncedWrites: runPackFaults, placementAfterWrites: runPackFaults, readinessWithoutPacks: runPackFaults,
-		readinessBesideAMinority: runPackFaults,
+		readinessBesideAMinority: runWipeOfAHolder,
 		membershipWithoutPacks:   runPackFaults, sealAfterExpiry: runPausedGateways, earlyCollection: runPausedGateways, removalWithoutVerification: runRemovalOfLastHolder,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
@@ -104,6 +104,31 @@ func runRemovalOfLastHolder(t *testing.T, seed uint64, bug plantedBug) *packFaul
 func TestRemovalRepairsPacksFromTheRemovedReplica(t *testing.T) {
 	t.Parallel()
 	runRemovalOfLastHolder(t, 1, "").requireCompletePacks()
+}
+
+// runWipeOfAHolder seals one pack, usually on a bare majority, and wipes one of its holders while no replica can fetch it.
+func runWipeOfAHolder(t *testing.T, seed uint64, bug plantedBug) *packFaults {
+	f := startPackCluster(t, seed, bug)
+	f.isLoaded, f.packs.dropsFetches, f.packs.maxGatewayPause = false, true, 0
+	for f.runFor(time.Second); len(f.packs.sealed) == 0; f.checkPacks() {
+		f.sendPack()
+		f.runFor(time.Second)
+	}
+	holder := f.hosts[slices.IndexFunc(f.hosts, func(member *host) bool { return !f.lacksSealedPack(member) })]
+	f.packs.rebuilding = append(f.packs.rebuilding, holder)
+	holder.restartWithDisk(newDisk())
+	f.runFor(10 * time.Second)
+	f.checkPacks()
+	return f
+}
+
+func TestWipedHolderIsReadyOnlyOnceItsPackIsOnAMajorityAgain(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		f := runWipeOfAHolder(t, seed, "")
+		f.packs.dropsFetches = false
+		f.requireCompletePacks()
+	}
 }
 
 func TestSeedDeterminesThePacks(t *testing.T) {
