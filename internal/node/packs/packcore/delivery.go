@@ -1,6 +1,7 @@
 package packcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,14 +9,14 @@ import (
 )
 
 const (
-	// deferralPeriod is how long a writer omits a voter after its last request for that.
-	deferralPeriod = 500 * time.Millisecond
-	// hedgeDelay is how long a pack waits for the other voters before it goes to the omitted ones too.
+	// deferralPeriod is the time between the packs that an omitted voter gets all the same, so that it can report that it has caught up.
+	deferralPeriod = 250 * time.Millisecond
+	// hedgeDelay after its first stored copy, a pack that still lacks a majority goes to the omitted voters too.
 	hedgeDelay = 300 * time.Millisecond
 )
 
-// Deferrals has, for each voter that is behind in the log, the time until which one writer sends it only the packs that would otherwise
-// lack a majority. Packs are five sixths of a replica's traffic, and it fetches the omitted ones once it has caught up. See journal/catch-up.md.
+// Deferrals has each voter that is behind in the log, with the time of its next probe. One writer sends it only those, and the packs that
+// would otherwise lack a majority. Packs are five sixths of a replica's traffic, and it fetches the omitted ones once it has caught up. See journal/catch-up.md.
 //
 // Durability does not depend on it, because Replication counts only stored copies. Neither it nor its deliveries are safe for concurrent use.
 type Deferrals map[uint64]time.Duration
@@ -24,19 +25,25 @@ type Deferrals map[uint64]time.Duration
 type Delivery struct {
 	deferrals    Deferrals
 	due, omitted []Put
-	// pendingIDs are the responsive voters that were not omitted and have yet to answer. spareCount of them may fail.
+	// pendingIDs are the responsive voters that are not deferred and have yet to answer. spareCount of them may fail.
 	pendingIDs []uint64
 	spareCount int
-	hedgeTime  time.Duration
+	// hedgeTime is 0 until the first copy is stored.
+	hedgeTime time.Duration
 }
 
 // StartDelivery takes the result of Replication.ListPuts. It omits no voter from a series' pack, or unless the responsive others are a majority.
 func (d Deferrals) StartDelivery(now time.Duration, puts []Put, isResponsive func(replicaID uint64) bool) *Delivery {
-	started := &Delivery{deferrals: d, hedgeTime: now + hedgeDelay}
+	started := &Delivery{deferrals: d}
 	for _, put := range puts {
-		if now < d[put.ReplicaID] && put.Priority != packstore.PrioritySeries {
+		probeTime, isDeferred := d[put.ReplicaID]
+		if now < probeTime && put.Priority != packstore.PrioritySeries {
 			started.omitted = append(started.omitted, put)
-		} else if started.due = append(started.due, put); isResponsive(put.ReplicaID) {
+			continue
+		}
+		if started.due = append(started.due, put); isDeferred {
+			d[put.ReplicaID] = now + deferralPeriod
+		} else if isResponsive(put.ReplicaID) {
 			started.pendingIDs = append(started.pendingIDs, put.ReplicaID)
 		}
 	}
@@ -52,10 +59,11 @@ func (d Deferrals) StartDelivery(now time.Duration, puts []Put, isResponsive fun
 // TakeDuePuts returns the puts to send now. Call it at the start, after each response and once in each TimerInterval, until the pack is durable.
 func (d *Delivery) TakeDuePuts(now time.Duration) (puts []Put) {
 	puts, d.due = d.due, nil
-	if len(d.omitted) == 0 || d.spareCount >= 0 && now < d.hedgeTime {
+	isOverdue := d.hedgeTime != 0 && now >= d.hedgeTime
+	if len(d.omitted) == 0 || d.spareCount >= 0 && !isOverdue {
 		return puts
 	}
-	if now >= d.hedgeTime { // The next packs must not wait for a stalled voter.
+	if isOverdue { // The next packs must not wait for a stalled voter.
 		for _, id := range d.pendingIDs {
 			d.deferrals[id] = now + deferralPeriod
 		}
@@ -71,7 +79,12 @@ func (d *Delivery) RecordResponse(now time.Duration, replicaID uint64, isCopying
 			d.spareCount--
 		}
 	}
-	if isCopyingLog {
+	if err != nil { // A voter that is too slow to answer stays deferred.
+		return
+	}
+	if d.hedgeTime = cmp.Or(d.hedgeTime, now+hedgeDelay); isCopyingLog {
 		d.deferrals[replicaID] = now + deferralPeriod
+	} else {
+		delete(d.deferrals, replicaID)
 	}
 }

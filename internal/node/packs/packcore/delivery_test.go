@@ -47,7 +47,7 @@ func TestVoterThatCopiesTheLogIsOmittedOnlyWhileTheOthersAreAMajority(t *testing
 		"two":                     {0, packstore.PriorityClaim, []uint64{4, 5}, nil, []uint64{1, 2, 3}},
 		"three":                   {0, packstore.PriorityClaim, []uint64{3, 4, 5}, nil, fiveVoters.VoterIDs},
 		"one beside two silent":   {0, packstore.PriorityClaim, []uint64{5}, []uint64{1, 3}, fiveVoters.VoterIDs},
-		"after the period":        {deferralPeriod, packstore.PriorityClaim, []uint64{5}, nil, fiveVoters.VoterIDs},
+		"with a probe":            {deferralPeriod, packstore.PriorityClaim, []uint64{5}, nil, fiveVoters.VoterIDs},
 		"with the pack of series": {0, packstore.PrioritySeries, []uint64{5}, nil, fiveVoters.VoterIDs},
 	} {
 		delivery := startDelivery(newDeferrals(scenario.copyingIDs...), scenario.now, scenario.priority, scenario.unresponsiveIDs...)
@@ -78,9 +78,28 @@ func TestStalledVoterDelaysOnlyThePacksOfOneHedgeDelay(t *testing.T) {
 	delivery.TakeDuePuts(0)
 	delivery.RecordResponse(1, 1, false, nil)
 	delivery.RecordResponse(1, 2, false, nil)
-	require.Empty(t, takeDueIDs(delivery, hedgeDelay-1))
-	require.Equal(t, []uint64{4, 5}, takeDueIDs(delivery, hedgeDelay))
-	require.Equal(t, fiveVoters.VoterIDs, takeDueIDs(startDelivery(deferrals, hedgeDelay, packstore.PriorityClaim), hedgeDelay))
+	require.Empty(t, takeDueIDs(delivery, hedgeDelay))
+	require.Equal(t, []uint64{4, 5}, takeDueIDs(delivery, 1+hedgeDelay))
+	for range 2 { // The first is a probe.
+		require.Equal(t, fiveVoters.VoterIDs, takeDueIDs(startDelivery(deferrals, 1+hedgeDelay, packstore.PriorityClaim), 1+hedgeDelay))
+	}
+}
+
+func TestSlowMajorityIsNoReasonToSendToAnOmittedVoter(t *testing.T) {
+	delivery := startDelivery(newDeferrals(5), 0, packstore.PriorityClaim)
+	delivery.TakeDuePuts(0)
+	require.Empty(t, takeDueIDs(delivery, time.Minute))
+}
+
+func TestVoterStaysOmittedUntilItAnswersAProbeAsCaughtUp(t *testing.T) {
+	deferrals := newDeferrals(5)
+	for i, probeErr := range []error{io.EOF, nil} {
+		now := time.Duration(i+1) * time.Second
+		probe := startDelivery(deferrals, now, packstore.PriorityClaim)
+		require.Contains(t, takeDueIDs(probe, now), uint64(5))
+		probe.RecordResponse(now, 5, false, probeErr)
+		require.Equal(t, probeErr == nil, slices.Contains(takeDueIDs(startDelivery(deferrals, now, packstore.PriorityClaim), now), 5))
+	}
 }
 
 // countFetches returns how many of 40 missing packs a replica fetches in 3 s, while it gets putBytes of new packs in each TimerInterval.
