@@ -54,3 +54,7 @@ Bulk reads shared the claims' workers, in turns by host and connection. Each sig
 The target of three times was already met without this change, by the new data path. It costs a busy registry a quarter of its certification rate. I kept it because it bounds what any number of lenders can take.
 
 A strict priority would starve lenders during an overload. A limit that follows the Go scheduler's latency would need no threshold, but reacts to other processes too. Neither was built.
+
+## Three times the capacity, and the recovery
+
+**Question.** Do the targets hold at a full three times, and how soon do they recover? The generator needs more cores than the replicas, so this takes one machine of 32 cores with replicas of 2.

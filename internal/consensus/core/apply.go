@@ -121,7 +121,7 @@ func (s *state) applyCommitted() {
 	if s.core.node == nil && !s.core.startup.canApplyBeforeRaft() || s.isBusy || s.core.disk.err != nil || s.applied.Index == s.core.log.CommitIndex {
 		return
 	}
-	entries := s.core.log.GetEntries(s.applied.Index, s.core.log.CommitIndex, s.core.config.Limits.BatchBytes)
+	entries := s.core.log.GetEntries(s.applied.Index, s.core.log.CommitIndex, s.getBatchBytes())
 	work := &batch{membership: s.membership}
 	s.startJob(func() error { return work.applyEntries(s.core.config.StateMachine, entries) }, func(err error) {
 		if err != nil {
@@ -134,6 +134,13 @@ func (s *state) applyCommitted() {
 			s.core.acknowledgeApply(work, entries)
 		}
 	})
+}
+
+// getBatchBytes grows with the backlog, because each call of Apply commits once and then waits for that commit's writes. It stays
+// within what the replica has applied in the last 125 ms. See journal/catch-up.md.
+func (s *state) getBatchBytes() uint64 {
+	recentBytes := uint64(s.core.pacer.appliedBytes.getSum(s.core.environment.Now())) / 4
+	return max(s.core.config.Limits.BatchBytes, min(s.getApplyBacklogBytes()/2, recentBytes))
 }
 
 func (b *batch) applyEntries(machine statemachine.StateMachine, entries []*raftpb.Entry) error {

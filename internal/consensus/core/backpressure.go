@@ -149,11 +149,26 @@ func (s *state) getApplyBacklogBytes() uint64 {
 	return s.core.log.GetSizeBetween(s.applied.Index, s.core.log.CommitIndex)
 }
 
+// getLagBytes adds to the apply backlog an estimate of the committed entries that the replica lacks.
+func (s *state) getLagBytes() uint64 {
+	lastIndex := s.core.log.GetLast().Index
+	missingCount := max(s.core.election.leaderCommitIndex, s.announcedIndex, lastIndex) - lastIndex
+	return s.getApplyBacklogBytes() + missingCount*s.core.getMeanEntryBytes()
+}
+
+// isFarBehind reports that the replica will soon leave service, or has yet to return to it, because of its lag in bytes.
+func (s *state) isFarBehind() bool {
+	if s.isLagging {
+		return s.getLagBytes() > s.core.getMaxLagBytes()/4
+	}
+	return s.getLagBytes() > s.core.getMaxLagBytes()/2
+}
+
 // observeLag takes a replica out of service while it is further behind than the leader's window lets a majority be, so
 // that its clients move to another one and its processor is free to catch up. It does the same while the log arrives late,
 // whether later than the heartbeats (commitDelay) or together with them (quorum.echoedSentAt).
 func (s *state) observeLag() {
-	lastIndex, limit := s.core.log.GetLast().Index, s.core.getMaxLagBytes()
+	limit := s.core.getMaxLagBytes()
 	now, maxEchoAge := s.core.environment.Now(), 2*s.core.getProgressTimeout()
 	if s.isLagging {
 		limit /= 4
@@ -162,9 +177,8 @@ func (s *state) observeLag() {
 	if s.core.leadership != nil {
 		s.core.quorum.echoedSentAt = now
 	}
-	missingCount := max(s.core.election.leaderCommitIndex, s.announcedIndex, lastIndex) - lastIndex
 	s.commitDelay.observeProgress(s.core.log.CommitIndex, s.announcedIndex, now, 2*s.core.getProgressTimeout())
-	s.isLagging = s.getApplyBacklogBytes()+missingCount*s.core.getMeanEntryBytes() > limit || s.commitDelay.isExcessive ||
+	s.isLagging = s.getLagBytes() > limit || s.commitDelay.isExcessive ||
 		now-s.core.quorum.echoedSentAt > maxEchoAge
 }
 
@@ -190,7 +204,7 @@ func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) 
 // releaseBackpressure runs after each Apply. A follower lets a leader that waits for it resume before their next
 // Raft message. One that still copies its log tells every voter, because the leader's slack depends on its rate.
 func (c *Core) releaseBackpressure(appliedBytes uint64) {
-	c.pacer.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))
+	c.pacer.recordApply(appliedBytes, c.environment.Now()-c.state.jobStartedAt)
 	switch {
 	case c.leadership != nil:
 		c.leadership.appliedBytes.addValue(c.environment.Now(), float64(appliedBytes))

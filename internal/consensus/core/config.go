@@ -69,7 +69,7 @@ type Limits struct {
 	ApplyBacklogBytes uint64
 	// LagBytes is how far a replica may always be behind and serve clients. At a high rate it grows to twice UnappliedBytes.
 	LagBytes uint64
-	// BatchBytes bounds one append message and one call of Apply.
+	// BatchBytes bounds one append message, and one call of Apply unless the replica is behind.
 	BatchBytes uint64
 	// BusyBytesPerSecond is the rate of the log above which the intervals between batches grow.
 	BusyBytesPerSecond uint64

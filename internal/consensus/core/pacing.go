@@ -20,8 +20,9 @@ const (
 // Under load, larger batches save more time in the run queues than they add. The intervals grow with the rate of the applied log
 // above Limits.BusyBytesPerSecond, up to maxIntervalScale times their size. See journal/path-pacing.md.
 const (
-	maxIntervalScale = 3
-	applyRatePeriod  = 500 * time.Millisecond
+	maxIntervalScale    = 3
+	applyRatePeriod     = 500 * time.Millisecond
+	applyCapacityPeriod = 10 * time.Second
 )
 
 // pacer decides when batches are due.
@@ -29,11 +30,28 @@ type pacer struct {
 	config *Config
 	// appliedBytes is the log of the last applyRatePeriod. An entry can hold one claim or a thousand.
 	appliedBytes decayingSum
-	flushDelay   time.Duration // the result of the current Flush
-	throttled    Throttled
+	// recentBytes and recentSeconds are the size and the duration of the calls of Apply in the last applyCapacityPeriod.
+	recentBytes, recentSeconds decayingSum
+	flushDelay                 time.Duration // the result of the current Flush
+	throttled                  Throttled
 	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
 	lastAcknowledgement acknowledgement
 }
+
+func newPacer(config *Config) pacer {
+	recent := decayingSum{period: applyCapacityPeriod}
+	return pacer{config: config, appliedBytes: decayingSum{period: applyRatePeriod}, recentBytes: recent, recentSeconds: recent}
+}
+
+func (p *pacer) recordApply(byteCount uint64, duration time.Duration) {
+	now := p.config.Environment.Now()
+	p.appliedBytes.addValue(now, float64(byteCount))
+	p.recentBytes.addValue(now, float64(byteCount))
+	p.recentSeconds.addValue(now, duration.Seconds())
+}
+
+// getApplyCapacity returns the bytes that Apply would take in a second if it never waited for the log.
+func (p *pacer) getApplyCapacity() float64 { return p.recentBytes.sum / max(p.recentSeconds.sum, 1e-9) }
 
 // scaleInterval returns the value of interval at the current load.
 func (p *pacer) scaleInterval(interval time.Duration) time.Duration {

@@ -16,6 +16,10 @@ import (
 
 const queueCount = uint(pb.Queue_QUEUE_NORMAL) + 1
 
+// Once a normal command has waited for standingQueueDelay, a replica admits only what takes maxQueueDelay at its recent rate. In a
+// longer queue every command would commit after requestTimeout, and be sent again. See journal/overload.md.
+const standingQueueDelay, maxQueueDelay = 500 * time.Millisecond, 2500 * time.Millisecond
+
 // Priority selects the queue and the peer connection of a command.
 type Priority uint8
 
@@ -59,6 +63,8 @@ type proposals struct {
 	unsent        [queueCount][]*proposal
 	bytes         [queueCount]uint64
 	nextForwardAt time.Duration // of normal commands
+	// appliedBytes has the normal commands of the last second that this replica proposed.
+	appliedBytes decayingSum
 	// unconfirmed holds the forwards without a receipt, oldest first.
 	unconfirmed []*forward
 	monitor     forwardMonitor
@@ -105,11 +111,24 @@ func (p *proposals) queueProposal(queue pb.Queue, payload *pb.Payload, done func
 		done(nil, apierror.New(apierror.Overloaded, "replica %d has reached its limit of %d bytes of pending writes", p.core.config.ID, limit))
 		return
 	}
+	if queue == pb.Queue_QUEUE_NORMAL && p.isQueueTooLong() {
+		done(nil, apierror.New(apierror.Overloaded, "replica %d has pending writes for over %v at the log's present rate", p.core.config.ID, maxQueueDelay))
+		return
+	}
 	payload.OriginId, payload.ProposalId = p.core.config.ID, p.core.createID()
 	added := &proposal{id: payload.GetProposalId(), queue: queue, payload: mustMarshal(payload), createdAt: p.core.environment.Now(), done: done}
 	p.byID[added.id] = added
 	p.ordered, p.unsent[queue] = append(p.ordered, added), append(p.unsent[queue], added)
 	p.bytes[queue] += raftlog.GetEntrySize(added.payload)
+}
+
+func (p *proposals) isQueueTooLong() bool {
+	now := p.core.environment.Now()
+	if p.bytes[pb.Queue_QUEUE_NORMAL] < max(uint64(p.appliedBytes.withPeriod(now, maxQueueDelay).sum), p.core.config.Limits.ApplyBacklogBytes) {
+		return false
+	}
+	oldest := slices.IndexFunc(p.ordered, func(pending *proposal) bool { return pending.queue == pb.Queue_QUEUE_NORMAL && !pending.isResolved() })
+	return now-p.ordered[oldest].createdAt >= standingQueueDelay
 }
 
 func (p *proposals) forwardProposals() {
@@ -202,6 +221,9 @@ func (p *proposals) failProposal(pending *proposal, cause error) {
 func (p *proposals) resolveProposal(pending *proposal, result any, err error) {
 	if pending == nil {
 		return
+	}
+	if err == nil && pending.queue == pb.Queue_QUEUE_NORMAL {
+		p.appliedBytes.addValue(p.core.environment.Now(), float64(raftlog.GetEntrySize(pending.payload)))
 	}
 	done := pending.done
 	delete(p.byID, pending.id)

@@ -69,7 +69,7 @@ func (c *Core) GetStatus() Status {
 		LogBytes:     c.log.GetSizeAfter(0),
 		Throttled:    c.pacer.throttled,
 		Recovered:    c.startup.isRecovered,
-		CopyingLog:   c.node == nil || c.election.isBehindLeader || c.state.getApplyBacklogBytes() > c.getMaxLagBytes()/2,
+		CopyingLog:   c.node == nil || c.election.isBehindLeader || c.state.isFarBehind(),
 		Refusal:      c.getRefusal(),
 
 		snapshotSpaceErr:    c.installation.getSpaceError(),

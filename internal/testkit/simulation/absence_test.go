@@ -1,0 +1,45 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// killLeaderUnderLoad offers percent of the capacity of Apply.
+func killLeaderUnderLoad(t *testing.T, percent int) (meter *loadMeter, killed *host, followers []*host) {
+	c := startScaledCluster(t, getLANLatency, baseCapacity)
+	meter = c.startLoadMeter(baseCapacity * percent / 100)
+	c.runFor(3 * time.Second)
+	killed, followers = c.getRoles()
+	killed.killProcess()
+	return meter, killed, followers
+}
+
+func TestLeaderKilledForTenSecondsAtTheHighestLoadServesWithinTenSeconds(t *testing.T) {
+	meter, killed, _ := killLeaderUnderLoad(t, 100)
+	meter.runFor(13 * time.Second) // That includes its start.
+	killed.startProcess()
+	require.True(t, meter.runUntil(10*time.Second, killed.isReady))
+	require.Zero(t, killed.receivedSnapshotCount)
+	meter.requireLoad(5*time.Second, loadResult{claimsPerSecond: 0.8 * baseCapacity, p99Latency: 5100 * time.Millisecond}, meter.hosts)
+}
+
+func TestReplicaThatStaysDownLimitsTheRateOnlyForTwentySeconds(t *testing.T) {
+	meter, _, followers := killLeaderUnderLoad(t, 60)
+	meter.runFor(22 * time.Second)
+	meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: 0.59 * baseCapacity, p99Latency: 5100 * time.Millisecond}, followers)
+}
+
+func TestAbsentReplicaDelaysNoWriteAtAnEighthOfTheCapacity(t *testing.T) {
+	meter, _, followers := killLeaderUnderLoad(t, 12)
+	meter.runFor(2 * time.Second)
+	meter.requireLoad(20*time.Second, loadResult{claimsPerSecond: 0.118 * baseCapacity, p99Latency: 100 * time.Millisecond}, followers)
+}
+
+func TestThrottledLeaderAnswersTheWritesThatItCommits(t *testing.T) {
+	meter, _, followers := killLeaderUnderLoad(t, 100)
+	meter.runFor(12 * time.Second)
+	meter.requireLoad(4*time.Second, loadResult{claimsPerSecond: 0.2 * baseCapacity, p99Latency: 4900 * time.Millisecond}, followers)
+}
