@@ -26,6 +26,10 @@ const (
 	rankedSequenceCount = 32
 	// maxClaimsPerWait false claims of one message share a backupWait, and the rank of the first.
 	maxClaimsPerWait = 32
+	// minLosingDelay and its queue offset are added to the delay of a designated watcher whose attempts all lose.
+	minLosingDelay = 250 * time.Millisecond
+	// lossShareWeight is the weight of one attempt in lossShare.
+	lossShareWeight = 1.0 / 16
 	// maxQueueOffset exceeds the time that a saturated watcher takes to refute a claim and see that in the feed.
 	maxQueueOffset = 500 * time.Millisecond
 )
@@ -42,6 +46,8 @@ type backupPacer struct {
 	// pause is the time without an attempt after the latest loss, which ends at resumeTime.
 	pause      time.Duration
 	resumeTime time.Time
+	// lossShare is the moving average of the attempts that found their claim settled, although it was not assigned to the watcher.
+	lossShare float64
 }
 
 func (p *backupPacer) isPaused() bool { return time.Now().Before(p.resumeTime) }
@@ -60,12 +66,18 @@ func (p *backupPacer) getDelay(sequence uint64) time.Duration {
 
 // getDesignatedDelay returns how long a designated watcher leaves a claim to the assigned ones. Designated watchers are few and
 // their watermarks wait for every refutation, so they are not paced: the fastest of them bounds the slowest refutation.
-func (p *backupPacer) getDesignatedDelay(sequence uint64) time.Duration {
-	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep))
+// While its attempts lose, others are refuting, but slowly. It then leaves each claim to the designated watchers that precede it, too.
+func (p *backupPacer) getDesignatedDelay(sequence uint64, designated *designation) time.Duration {
+	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep)+p.lossShare*float64(minLosingDelay+designated.getQueueOffset(sequence)))
 }
 
 // recordResult counts an attempt that refuted its claim or found it settled.
 func (p *backupPacer) recordResult(disputed sealedClaim, isWon bool) {
+	if !disputed.isAssigned {
+		if p.lossShare *= 1 - lossShareWeight; !isWon {
+			p.lossShare += lossShareWeight
+		}
+	}
 	switch {
 	case isWon && !disputed.isAssigned:
 		p.concurrency, p.pause, p.resumeTime = min(2*p.concurrency, maxBackupRefutations), 0, time.Time{}

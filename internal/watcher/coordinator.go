@@ -212,7 +212,7 @@ func (c *coordinator) scheduleDisputes(disputes []sealedClaim, isSettledWork boo
 		case disputed.isAssigned, c.sweeper.isSeries && c.sweeper.Key != nil: // Default verdicts wait for its series watermark.
 			c.scheduleRefutation(assignedRefutation, *disputed, time.Time{})
 		case designated != nil:
-			c.scheduleRefutation(assignedRefutation, *disputed, time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence)))
+			c.scheduleRefutation(assignedRefutation, *disputed, time.Now().Add(c.pacer.getDesignatedDelay(disputed.Sequence, designated)))
 		default:
 			if backupClaims = backupClaims[:len(backupClaims)+1]; len(backupClaims) <= i {
 				backupClaims[len(backupClaims)-1] = *disputed
