@@ -1,9 +1,9 @@
 // The packed form of proven_members, and members_root. docs/formats.md specifies both.
-import { create } from "@bufbuild/protobuf";
-import { concat, type Hex, numberToBytes, sha256 } from "viem";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concat, type Hex, numberToBytes } from "viem";
 import { RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
-import { type Event, EventSchema } from "./generated/bcr/v1/types_pb.js";
+import type { Event, Position } from "./generated/bcr/v1/types_pb.js";
 
 export const maxMemberCount = 10_000;
 const hashSize = 32;
@@ -61,35 +61,48 @@ export function decodeMembers(provenMembers: Uint8Array): Members {
   }
   const firstOffset = reader.offset;
   const events: Event[] = [];
-  const leaves: Uint8Array[] = [];
+  const leaves = new Uint8Array(Math.max(memberCount, 1) * hashSize);
   while (events.length < memberCount) {
     const eventOffset = reader.offset;
     events.push(readEvent(reader));
     const packed = provenMembers.subarray(eventOffset, reader.offset);
-    leaves.push(sha256(packed.length === 2 * hashSize ? concat([packed, new Uint8Array(1)]) : packed, "bytes"));
+    hashInto(leaves, events.length - 1, packed.length === 2 * hashSize ? concat([packed, new Uint8Array(1)]) : packed);
   }
-  return { events, root: computeRoot(leaves), packedSize: reader.offset - firstOffset };
+  return { events, root: computeRoot(leaves, memberCount), packedSize: reader.offset - firstOffset };
 }
 
+/** Returns what create(EventSchema) would, without its reflection. */
 function readEvent(reader: ByteReader): Event {
-  const position = { height: reader.readUint64(), txIndex: reader.readUint32(), logIndex: reader.readUint32() };
+  const [height, txIndex, logIndex] = [reader.readUint64(), reader.readUint32(), reader.readUint32()];
+  const position: Position = { $typeName: "bcr.v1.Position", height, txIndex, logIndex };
   const contract = reader.readHex(20);
   const topicCount = reader.readUint8();
   const dataLength = reader.readUint32();
-  const topics = Array.from({ length: topicCount }, () => reader.readHex(hashSize));
+  const topics: string[] = [];
+  while (topics.length < topicCount) topics.push(reader.readHex(hashSize));
   const dataPrefix = reader.readHex(Math.min(dataLength, maxDataPrefixSize));
   const dataRestHash = dataLength > maxDataPrefixSize ? reader.readHex(hashSize) : "";
-  return create(EventSchema, { position, contract, topics, dataLength, dataPrefix, dataRestHash });
+  return { $typeName: "bcr.v1.Event", position, contract, topics, dataLength, dataPrefix, dataRestHash };
 }
 
-function computeRoot(leaves: Uint8Array[]): Hex {
-  let level = leaves;
-  while (level.length > 1) {
-    const parents = [];
-    for (let index = 0; index < level.length; index += 2) {
-      parents.push(index + 1 < level.length ? sha256(concat([level[index], level[index + 1]]), "bytes") : level[index]);
+const [initialHasher, reusedHasher] = [sha256.create(), sha256.create()];
+
+/** Sets the hash at index of nodes. A new hasher and result for each call would take longer than the hash does. */
+function hashInto(nodes: Uint8Array, index: number, preimage: Uint8Array) {
+  initialHasher
+    ._cloneInto(reusedHasher)
+    .update(preimage)
+    .digestInto(nodes.subarray(index * hashSize));
+}
+
+/** Overwrites nodes, which starts with the leaves, or with a zero hash if there are none. */
+function computeRoot(nodes: Uint8Array, leafCount: number): Hex {
+  for (let width = leafCount; width > 1; width = Math.ceil(width / 2)) {
+    for (let index = 0; index < width; index += 2) {
+      const children = nodes.subarray(index * hashSize, Math.min(index + 2, width) * hashSize);
+      if (index + 1 < width) hashInto(nodes, index / 2, children);
+      else nodes.set(children, (index / 2) * hashSize);
     }
-    level = parents;
   }
-  return sha256(concat([level[0] ?? new Uint8Array(hashSize), numberToBytes(leaves.length, { size: hashSize })]));
+  return bytesToHex(sha256(concat([nodes.subarray(0, hashSize), numberToBytes(leafCount, { size: hashSize })])));
 }
