@@ -101,3 +101,19 @@ func TestPanicFailsOnlyItsVerdict(t *testing.T) {
 	outcomes := evaluateThreeCalls(t, func() { panic("injected") })
 	require.Equal(t, [3]verdictOutcome{{}, {reason: apierror.Internal}, {}}, outcomes)
 }
+
+func TestGoroutinesOfASlowBatchDouble(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, calls, delays := time.Now(), make([]sharedCall, 8), make([]time.Duration, 8)
+		for i := range calls {
+			calls[i].respond = func(proto.Message, error) {}
+			calls[i].read = func(context.Context, *registry.View, time.Time) (proto.Message, error) {
+				delays[i] = time.Since(startTime) / maxResultDelay
+				time.Sleep(time.Minute)
+				return &bcrv1.GetVerdictResponse{}, nil
+			}
+		}
+		evaluateCalls(calls, nil, startTime)
+		require.Equal(t, []time.Duration{0, 1, 2, 2, 3, 3, 3, 3}, delays)
+	})
+}

@@ -102,7 +102,8 @@ func (s *readService) serveSharedCalls(ctx context.Context, calls []sharedCall, 
 	}
 }
 
-// evaluateCalls responds to calls on one goroutine, for at most maxResultDelay. The later ones then run concurrently. As for
+// evaluateCalls responds to calls on one goroutine. So that slow calls do not delay the others, the goroutines double after each
+// maxResultDelay. One for each call would double the work of a replica that is late only because its processors are busy. As for
 // a unary call, the wait for other evaluations does not count against max_lag.
 func evaluateCalls(calls []sharedCall, view *registry.View, now time.Time) {
 	evaluateCall := func(call sharedCall) {
@@ -113,21 +114,29 @@ func evaluateCalls(calls []sharedCall, view *registry.View, now time.Time) {
 		})
 		call.respond(response, err)
 	}
-	// The timer takes over the calls that have not started.
 	var startedCount atomic.Int64
-	finished := make(chan struct{})
+	evaluateRemaining := func() {
+		for index := startedCount.Add(1) - 1; index < int64(len(calls)); index = startedCount.Add(1) - 1 {
+			evaluateCall(calls[index])
+		}
+	}
+	allStarted, finished := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(maxResultDelay, func() {
 		defer close(finished)
-		var tasks sync.WaitGroup
-		for _, later := range calls[min(int(startedCount.Swap(int64(len(calls)))), len(calls)):] {
-			tasks.Go(func() { evaluateCall(later) })
+		var helpers sync.WaitGroup
+		defer helpers.Wait()
+		for addedCount := 1; startedCount.Load() < int64(len(calls)); addedCount *= 2 {
+			for range min(addedCount, len(calls)) {
+				helpers.Go(evaluateRemaining)
+			}
+			select {
+			case <-allStarted:
+			case <-time.After(maxResultDelay):
+			}
 		}
-		tasks.Wait()
 	})
-	for index := startedCount.Add(1) - 1; index < int64(len(calls)); index = startedCount.Add(1) - 1 {
-		evaluateCall(calls[index])
-	}
-	if !timer.Stop() {
+	evaluateRemaining()
+	if close(allStarted); !timer.Stop() {
 		<-finished
 	}
 }
