@@ -54,3 +54,33 @@ A claim with members and over four redundant omissions still costs each watcher 
 - I first read each refutation's position from its settlement. Decoding those proofs was 10% of a replica, in pages for watchers that had reconnected. The feed's record now has the position.
 - I meant to scale the backups' delay by the observed latency of refutations. On paper it runs away when the assigned watchers are dead, because the latency then is that delay. The pause uses only a watcher's own losses.
 - Five cores could not show the rate: five replicas and 300 watchers use four of them at 1,000 true claims a second.
+
+## Where a refutation's time goes
+
+The same load with two relaying gateways, on a quiet machine of 32 cores without AVX-512. The runs alternated, and none had a violation. Rates are over the 12 s of load.
+
+| | Refuted a second | Sealed a second | Sent for each refutation | Median; slowest, s | Clock, % |
+|---|---|---|---|---|---|
+| 6c662195 | 5,750, 6,240, 5,380 | 8,480, 9,442, 7,976 | 1.41, 1.36, 1.46 | 0.5; 1.77, 1.48, 1.95 | 100 |
+| 98f3b115: a designated watcher whose attempts lose waits up to 750 ms longer | 5,760, 5,340, 5,660 | 8,686, 7,967, 8,648 | 1.50, 1.46, 1.42 | 0.5; 1.41, 1.56, 1.48 | 100, 99, 98 |
+
+The second row also has the [wait for slow comparisons](watcher-cost.md#the-books-watchers). The longer delay lowered no count of attempts, so it is only in the history. I had guessed that the three designated watchers send most duplicates.
+
+**Each refutation now takes under 2 s, and 10,000 a second stays missed.** Without false claims, but with proving and without gateways, that machine settled 8,450 to 9,270 claims a second in `end-to-end`. The same workload was not run without a crash,
+so the share of the goodput is not measured.
+
+| Role in the first run | Cores | Largest parts |
+|---|---|---|
+| Five replicas | 10.0 | The proven set 17%, HTTP handlers 17%, apply 12%, `Refute` with its decoding 11%, `GetClaim` 4%, the feeds 2% |
+| 300 watchers | 7.7 | Backups' counts 40%, refutations 17%, coordinators 12%, the feed 11% |
+| Two gateways | 4.1 | Not profiled |
+| Generator | 3.2 | Not profiled |
+| Source | 2.5 | On four cores: generating the block 34%, the header's proof 19%, the block's tree 17% |
+
+The steps of the refutations themselves, with their duplicates, are about 6 of those 27.5 cores: 2.5 in the source, 1.3 in the watchers, and about 2 in the replicas. So 10,000 a second would take 12 cores, and their 16,700 claims about 42 more.
+Even free refutations would not reach the target on 32 cores. It needs separate machines, where it has not run.
+
+| Change since the previous table | By itself |
+|---|---|
+| A backup sizes its list of false claims once, and copies none that the feed announces | A check in the replay of a crash takes 1.58 µs in place of 1.73 (one pair of runs) |
+| A replica shares a won settlement from the result, without reading it again | That read was 13% of the samples in multiplexed `Refute` and `GetClaim` calls |

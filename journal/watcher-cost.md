@@ -116,6 +116,8 @@ checksum of every page, and with two allocations each. On an idle cluster the co
 Exact claims now wait for the comparison in a task of their own, for up to 1 s, and are counted again only if it does not prove them. A backup's repeated count trusts checksums as its first one does.
 With a comparison of 400 ms, a designated watcher counts 101 claims 101 times in place of 701. In one run each of 240 watchers at 4,000 claims a second on four saturated cores, a check fell from 7.4 to 1.07 µs.
 
+That gain needs a slow comparison. On a quiet machine of 32 cores, `end-to-end` for 21 s is not saturated enough: the watchers took 400, 386 and 421 µs a claim before this change, and 400, 403 and 402 after it.
+
 I first meant to let the count itself wait longer. That delays its false claims, and a source that hangs would stop a backup for that long in every block.
 
 A checker also remembered one proven checkpoint, by address. Each shard of an index has its own, so with eight shards most claims took the slow path. It now remembers all. That is not measured.
