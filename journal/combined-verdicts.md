@@ -41,6 +41,7 @@ of CPU time, and no row within 45 s. And a start that took over 15 s counted as 
 `CHAIN_UNAVAILABLE`; in a second run the cause was mostly the admission limit of a chain's only replica, so that size needs more replicas. 500,000 wallets were all `CLEAN` within 8 s, and on one chain within 4 s.
 
 Over HTTP, a replica runs the same follower as one more client, and passes on its responses. A stream ends with that replica's shutdown, and not with its chain's quorum, since it must still report the other chains' events.
+On two chains, the first verdicts of 10,000 wallets arrive within 53 to 63 ms.
 
 ## Time against the slowest chain
 

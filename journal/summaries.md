@@ -38,6 +38,15 @@ A wrong guess: that a match's slots would also give the mark of a Compound v2 re
 
 With the first version, one wallet took 1.5 ms over HTTP, and the busiest, with 30,491 events, 30 ms. At that rate a batch of busy wallets would outlast the client's timeout on every attempt, so a request of several wallets is refused above 1M events, and the CLI and TypeScript halve it.
 
+Two small chains with one replica each, wallets without events, on four cores at a load of 90. Medians, or the range of three runs:
+
+| | Verdict | With a lookback | Summary |
+|---|---|---|---|
+| TypeScript, one wallet (that of the summary has one event) | 2.5 ms | 2.7 ms | 3.1 ms; 14 ms signed and verified |
+| TypeScript, 100,000 | 2.4 to 2.8 s | 2.7 to 3.2 s | 1.2 to 1.6 s |
+| CLI, 200,000 | 0.47 to 0.59 s | | 0.78 to 0.88 s |
+| `CombinedService`: one wallet; 2,000 | | | 4.2 ms; 76 ms |
+
 ## Checks
 
 `TestSummariesMatchANaiveModelAndTheOracle` has overlapping and false claims, late evidence, unfreezes and lookbacks. On the cluster above, the counts and times of 300,000 wallets equalled those of the harness's oracle under
