@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -72,6 +73,9 @@ func TestEvictedPositionsAreReadFromTheArchiveAndItsOutageFailsOnlyThoseReads(t 
 		require.NoError(t, err)
 		requireLargeClaim()
 		requireReason(t, apierror.EventIsMember, submitEvidence(members[0]))
+		lastProof := proveEvent(ledger.Position{Height: largestHistory.eventCount})
+		requireReason(t, apierror.EventIsMember, getError(replica.SubmitEvidence(ctx, &bcrv1.SubmitEvidenceRequest{ClaimId: largeID, Proof: lastProof})))
+		runConcurrently(64, func(int) { assert.NoError(t, getError(getClaim(largeID, true))) })
 
 		require.NoError(t, os.Rename(directory, movedDirectory))
 		for _, err := range []error{getError(getClaim(largeID, true)), getError(replica.ListRequiredMembers(ctx, requiredRequest)), submitEvidence(members[0])} {

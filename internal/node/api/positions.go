@@ -2,13 +2,18 @@ package api
 
 import (
 	"context"
+	"time"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
+
+// These bound the bodies that are read for their positions. Their memory is not that of the request's class, which a slow archive
+// would otherwise take from verdicts and refutations.
+const maxPositionFetches, positionSlotTimeout = 16, time.Second
 
 // locatedPositions is the positions of a claim's members, or else the body that gives them. A read from the archive thus holds no view.
 type locatedPositions struct {
@@ -28,9 +33,12 @@ func (s *backend) loadPositions(ctx context.Context, located locatedPositions) (
 	if located.body.MemberCount == 0 {
 		return located.positions, nil
 	}
-	if err := admission.ReserveMemory(ctx, int(located.body.MemberCount)*(bodycodec.MaxBodySize/claim.MaxMembers)); err != nil {
-		return nil, err
+	waitCtx, cancel := context.WithTimeout(ctx, positionSlotTimeout)
+	defer cancel()
+	if s.positionSlots.Acquire(waitCtx, 1) != nil {
+		return nil, apierror.New(apierror.Unavailable, "the positions are evicted, and %d other reads are waiting for the archive", maxPositionFetches)
 	}
+	defer s.positionSlots.Release(1)
 	compressed, err := s.config.Packs.ReadBody(ctx, located.body)
 	if err != nil {
 		return nil, err
