@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"gocloud.dev/blob"
@@ -72,6 +73,8 @@ type Bucket struct {
 	directory string
 	// checksMount is set for a directory whose marker was read. An unmounted file system leaves an empty directory, which takes writes.
 	checksMount bool
+	// putLatency is a time.Duration. Concurrent updates may lose one.
+	putLatency atomic.Int64
 }
 
 // Open checks urlText, but not that the archive is reachable or initialized.
@@ -106,6 +109,7 @@ func (b *Bucket) Initialize(ctx context.Context) error {
 
 // Put returns nil once the object is durable. An existing one is replaced atomically.
 func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
+	startTime := time.Now()
 	_, err := runUntilDone(ctx, func() (any, error) {
 		var file *os.File
 		writeCtx, abort := context.WithCancel(ctx)
@@ -136,9 +140,13 @@ func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
 	})
 	if err == nil {
 		err = b.checkMount(ctx, MarkerKey, key) // The file system may also have returned since the write.
+		b.putLatency.Store(int64(max(time.Since(startTime), b.GetPutLatency()*7/8)))
 	}
 	return describeFailure("write", key, err)
 }
+
+// GetPutLatency returns about the longest time that a recent successful Put has taken.
+func (b *Bucket) GetPutLatency() time.Duration { return time.Duration(b.putLatency.Load()) }
 
 // checkMount fails if b.checksMount is set and one of keys is absent.
 func (b *Bucket) checkMount(ctx context.Context, keys ...string) error {

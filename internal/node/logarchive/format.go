@@ -47,8 +47,8 @@ const (
 	maxObjectBytes = 32 << 20
 
 	requestTimeout = 30 * time.Second
-	// The whole upload waits for a write whose response is lost, so the first attempt gets minWriteTimeout, and the time for its
-	// bytes at minWriteBytesPerSecond.
+	// The whole upload waits for a write whose response is lost, so the first attempt gets only minWriteTimeout, the time for its
+	// bytes at minWriteBytesPerSecond, and twice the recent latency. Without that, an overloaded archive would get each write several times.
 	minWriteTimeout, minWriteBytesPerSecond = time.Second, 4 << 20
 	// maxAttemptCount lets a long upload or restore outlast a failed request.
 	maxAttemptCount = 6
@@ -180,8 +180,8 @@ func (s epochStore) putObject(ctx context.Context, key string, content []byte) e
 }
 
 func putBytes(ctx context.Context, bucket *archive.Bucket, fullKey string, content []byte) error {
-	timeout := minWriteTimeout + time.Duration(len(content))*time.Second/minWriteBytesPerSecond
-	return repeatRequest(ctx, timeout, func(ctx context.Context) error { return bucket.Put(ctx, fullKey, content) })
+	timeout := minWriteTimeout + time.Duration(len(content))*time.Second/minWriteBytesPerSecond + 2*bucket.GetPutLatency()
+	return repeatRequest(ctx, min(timeout, requestTimeout), func(ctx context.Context) error { return bucket.Put(ctx, fullKey, content) })
 }
 
 func getBytes(ctx context.Context, bucket *archive.Bucket, fullKey string, maxSize int64) (content []byte, _ error) {

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +26,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node/archive"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/archivetest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
@@ -337,4 +341,20 @@ func TestWriteWithoutAResponseIsRepeatedAfterASecond(t *testing.T) {
 		}))
 		require.Equal(t, []time.Duration{0, time.Second, 3 * time.Second, 7 * time.Second, 15 * time.Second, 31 * time.Second}, attemptTimes)
 	})
+}
+
+func TestSlowArchiveGetsOnlyItsFirstWriteTwice(t *testing.T) {
+	archivetest.IsolateCredentials()
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		requestCount.Add(1)
+		time.Sleep(minWriteTimeout * 11 / 10)
+	}))
+	defer server.Close()
+	bucket, err := archive.Open(t.Context(), "s3://bucket?region=test&use_path_style=true&endpoint="+server.URL, common.Hash{})
+	require.NoError(t, err)
+	require.NoError(t, putBytes(t.Context(), bucket, "first", []byte{1}))
+	requestCount.Store(0)
+	require.NoError(t, putBytes(t.Context(), bucket, "second", []byte{1}))
+	require.EqualValues(t, 1, requestCount.Load())
 }
