@@ -45,33 +45,39 @@ func serveClientBatch[Request, Response any](ctx context.Context, requests []*Re
 	if len(requests) > maxCount {
 		return nil, apierror.New(apierror.LimitExceeded, "the batch has %d requests; the limit is %d", len(requests), maxCount)
 	}
-	workerCount := min(len(requests), maxConcurrentRequests)
-	if err := admission.ReserveMemory(ctx, workerCount*requestBytes); err != nil {
+	if err := admission.ReserveMemory(ctx, min(len(requests), maxConcurrentRequests)*requestBytes); err != nil {
 		return nil, err
 	}
 	responses := make([]*Response, len(requests))
+	runRequests(len(requests), func(index int) {
+		err := httpserver.RecoverPanic(func() (err error) {
+			responses[index], err = serve(requests[index])
+			return err
+		})
+		if err != nil {
+			responses[index] = new(Response)
+		}
+	})
+	return responses, nil
+}
+
+// runRequests calls serve for each index below count: one after another, and after concurrencyDelay up to maxConcurrentRequests at once.
+func runRequests(count int, serve func(index int)) {
 	var nextIndex atomic.Int64
 	serveRemaining := func() {
-		for i := nextIndex.Add(1) - 1; i < int64(len(requests)); i = nextIndex.Add(1) - 1 {
-			err := httpserver.RecoverPanic(func() (err error) {
-				responses[i], err = serve(requests[i])
-				return err
-			})
-			if err != nil {
-				responses[i] = new(Response)
-			}
+		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
+			serve(int(index))
 		}
 	}
 	var workers sync.WaitGroup
 	workers.Add(1)
 	timer := time.AfterFunc(concurrencyDelay, func() {
 		defer workers.Done()
-		for range min(workerCount-1, len(requests)-int(nextIndex.Load())) {
+		for range min(maxConcurrentRequests-1, count-int(nextIndex.Load())) {
 			workers.Go(serveRemaining)
 		}
 	})
 	if serveRemaining(); !timer.Stop() {
 		workers.Wait()
 	}
-	return responses, nil
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -33,4 +35,16 @@ func TestBatchPreparesOnlyTheSmallAndValidClaims(t *testing.T) {
 
 	_, err = fixture.BatchPrepareClaims(t.Context(), &bcrv1.BatchPrepareClaimsRequest{Requests: slices.Repeat(requests[:1], multiplex.MaxPreparedClaims+1)})
 	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
+}
+
+func TestSlowRequestsOfABatchOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime, callCounts := time.Now(), make([]int, 2*maxConcurrentRequests)
+		runRequests(len(callCounts), func(index int) {
+			time.Sleep(time.Second)
+			callCounts[index]++
+		})
+		require.Equal(t, slices.Repeat([]int{1}, len(callCounts)), callCounts)
+		require.Equal(t, 2*time.Second+concurrencyDelay, time.Since(startTime))
+	})
 }

@@ -102,7 +102,8 @@ func (c *Chain) Sync(context.Context) (nextHeight uint64, isBehind bool, err err
 // IsClockDriven tells a header log that the result of Sync falls when the clock is set back.
 func (c *Chain) IsClockDriven() bool { return true }
 
-// ReadBlock computes the block at height, which may lie in the future. It allocates only to grow block.
+// ReadBlock computes the block at height, which may lie in the future. It allocates only to grow block. The spare capacity
+// of an event's Topics holds its DataPrefix, so clone an event before appending a topic.
 func (c *Chain) ReadBlock(height uint64, block *ledger.Block) error {
 	block.Height = height
 	block.Timestamp = (c.config.GenesisTimeMs + height*c.config.BlockIntervalMs) / 1000
