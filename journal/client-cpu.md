@@ -56,3 +56,42 @@ The gain is the [omission check](proven-set.md). Empty claims show only noise, a
 TypeScript was the worst gap (`node test/web/claim-time.benchmark.js`): 963 to 1,127 ms of CPU time for 10,000 members, much of it in the garbage collector. viem's `bytesToHex` appends two characters at a time, and each string stayed
 a tree of that many nodes. Decoding a buffer instead, and reading numbers through a `DataView`, gives 517 to 608 ms. The next largest part of the profile was SHA-256 in JavaScript.
 An empty claim took 89 to 180 ms of CPU time before and 175 to 222 after two calls were removed, at a load average of over 300 and with the JIT still cold. That measures nothing.
+
+## The generator of a whole book
+
+A profile of `full-book` with `perf`, grouped roughly by the deepest function of the project, of 416 µs a claim on a busy machine:
+
+| Part | Share | Roofline, µs |
+|---|---|---|
+| Receiving and sending 34 kB through TLS | 16% | 45 |
+| Decoding, encoding and copying messages | 13% | 10 |
+| net/http and Connect | 12% | 2 |
+| The signature | 10% | 25 |
+| Contexts and timers of five calls | 10% | 2 |
+| The scheduler, and channels of batches | 12% | 2 |
+| The harness: lenders that wait for settlement; false claims | 6%; 3% | 0 |
+| Everything else, with no part above 1.2% | 18% | |
+
+Two parts could be removed. Every lender of the harness woke up for each read of the oldest open claim, and now one goroutine does. On 32 cores with 4,096 lenders the generator went from 521 to 454 µs (one run each).
+On 4 cores with 1,024 it went from 393, 418 and 450 to 284, 380 and 377, where the 284 is from a less busy minute. The other roles fell by about as much in those runs, so they do not show this gain by itself. It is the harness's, and not the client's.
+An attempt now has one context for its timeout and its silence. That was 2.5% of the profile, and was not timed by itself.
+
+**The target of 150 µs stays missed.** The bytes and the signature alone take 110 µs here.
+
+## The interfaces again
+
+Medians in ms, of one run at a load average of 60. TypeScript's are from three runs, with the two versions in turn.
+
+| Interface | Empty | 10,000 members |
+|---|---|---|
+| Go over gRPC | 4.0 | 30 |
+| Go over JSON | 4.7 | 86 |
+| Command line | 42 | 130 |
+| TypeScript, before: wall time; CPU time | 30 to 50; 33 to 54 | 141 to 213; 185 to 262 |
+| TypeScript, after | 19 to 51; 21 to 54 | 84 to 214; 116 to 214 |
+
+`bcr --version` takes 23 ms, most of it in the initialization of packages, of which none has over 3 ms.
+
+TypeScript was still the worst gap. viem's `sha256` creates a hasher and a result for each of 20,000 hashes, and reading the `buffer` of such a small array took over half as long as the hashing. One reused hasher of @noble/hashes, which viem also uses, now writes into one array,
+and events are object literals. Five calls of `decodeMembers` in a new process took 1,077 to 1,149 ms of CPU time before and 734 to 861 after (three alternating runs). The array and the literals alone, still through viem, gained nothing measurable.
+Not built: our own SHA-256, since the library's rounds are now the largest part, or events that are decoded on first use, since a borrower is meant to read them.

@@ -39,3 +39,11 @@ canonical encoding, which a cache of 256 filters resolves in 0.17 to 0.28 µs.
 
 The same cost surfaced in `bcr claim list`, which parsed every claim's filter to name it. Comparing the clauses instead took 1,000
 claims from between 118 and 160 ms of CPU to between 47 and 85 ms.
+
+## Without AVX-512
+
+A profile of a source on such a processor had 17% in `crypto/sha256`, for leaves. With the SHA extensions, one message waits for the latency of each round, and the call's padding and copying took another third.
+A second kernel interleaves two padded messages from the same queues. It also takes a queue's remainder of up to 8 leaves where there is AVX-512. That bound is from arithmetic, and was not tuned.
+
+With `GODEBUG=cpu.avx512f=off`, [proving a member](proving-cost.md#format-4-and-packed-groups) fell from 4,055, 2,589 and 3,321 ns to 3,726, 2,226 and 2,929. With AVX-512 it fell by 1 to 2%. Verification uses the same code, and was not timed.
+Inner nodes stay with gohashtree, which took about 37 ns for the two blocks of one.

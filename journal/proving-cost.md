@@ -90,3 +90,90 @@ save misses of the TLB, and were slower; we did not find why. The checksum and t
 
 **For real blocks** the checksum and the filter apply, but not the small groups: decompressing a frame of 64 events dominates. `./internal/source/evm`, `Prover` went from 13.7, 12.7 and 12.1 µs a member to 10.8, 10.8 and 10.7.
 So the figures of the simulated chain understate a real source's cost about threefold.
+
+## Why a running source cost more than its benchmark
+
+`full-book` cost the source 950 µs a claim on one machine, and the benchmark 372 to 414. These are the causes that profiles of whole runs showed:
+
+| Cause | Evidence |
+|---|---|
+| **The group size.** The benchmark's `medium` chain had groups of 2, and the undivided `full` chain groups of 8. | Books on one busy machine: 456 µs on `medium`, and 662 to 698 on 3M blocks with `group_size` 8. Generating, matching, packing and hashing the eight events was 46% of that profile. |
+| **The processor.** The quiet machine of 32 cores has no AVX-512, so every leaf went through `crypto/sha256`. | On the full chain there, hashing was 26% of the time, with groups of 4. With AVX-512 it was 11%, with groups of 8. |
+| **Wake-ups.** Each task and each request of a batch had a goroutine. | About 4% on 4 cores. We did not isolate it on 32. |
+
+Wrong guesses: page faults, the TLB, the index and the garbage collector. On the full chain, locating and first touching the tables took 5%, the index 6%, and marking under 1%. All of the kernel took 9%, with 43,000 minor faults a second.
+A profile of the load's first 10 s misleads: a quarter of it was `memmove` and `memclr`, probably the first use of heap pages, against 7% later. The 300 watchers add little, since all refutations' proofs were 2%.
+
+## Format 4, and packed groups
+
+**A table stores the XOR of each two siblings instead of both.** A proof always computes one of them, so the XOR gives it the other. That halves the nodes, and so the group size on the same disk: 4 for the `full` chain or a real one, 2 from 7 shards,
+and 1 from 13. The price is hashing the path, about 6.5 nodes, which format 3 had removed. In return the path leads to the events root, so SHA-256 checks every sibling and the checksums are gone. An entry has 16 bytes instead of 24.
+The tables of the `full` chain grew from 41.6 to 43.3 GB, and a directory of format 3 rebuilt them in 139 s on 32 cores.
+
+`Prover/distinct` as above, on 3M blocks, in ns a member. The variants of a block of rows ran at the same time on one core, three times, at load averages of 40 to 100. Compare within a column of one block.
+
+| Variant | ns a member | Gain by itself |
+|---|---|---|
+| Format 3, groups of 8 (f61418b3) | 3,412; 2,553; 3,138 | |
+| Groups are read as packed bytes, and only an event with the subject's last 8 bytes in a slot of the filter is decoded | 3,057; 2,279; 2,696 | 10 to 14% |
+| **Format 4, groups of 4** | 2,717; 1,810; 2,183 | 11 to 21% |
+| *Another block:* format 4 | 2,410; 1,980; 1,907 | |
+| Prefetching exactly the subject filters, instead of a table's first 256 bytes | 2,356; 1,925; 1,905 | 0 to 3% |
+| A builder that is sized once, and no goroutine for a task | 2,329; 1,884; 1,859 | 1 to 2% on one core |
+| *Without AVX-512:* format 3 | 6,163; 3,972; 5,092 | |
+| All of the above | 4,055; 2,589; 3,321 | 35% |
+| [Two leaves at once](hashing.md#without-avx-512) | 3,726; 2,226; 2,929 | 8 to 14% |
+| *On `medium`, without the first count:* format 3, groups of 2 | 2,192; 2,112; 1,844 | |
+| Format 4 and all of the above, groups of 2, in half the space | 2,108; 2,118; 1,768 | 0 to 4% |
+| **The same, groups of 1** | 1,949; 1,934; 1,649 | 8 to 11% |
+
+So the format gains where groups were large, and only pays for its hashed path where they were small. **Real blocks** went from 13.6 to 12.4 µs a member (`./internal/source/evm`, `Prover`, one run of both on one core, not halved),
+before the new leaf kernel. The simulated chain's templates are the one change that they do not share.
+
+Not timed by themselves, because each was 1 to 2% of a profile: one search instead of two for an empty scope, a scan instead of a map for a filter of up to 16 contracts, at most one sample of `mincore` a millisecond, and mapped reads for a header's proof.
+
+Failures:
+
+- The first template generator made `ReadBlock` pack each event and decode it again, which slowed builds by a quarter (from 78 ns an event to 98). It now fills an event's own buffer, at 68 to 73 ns against 76 to 79.
+- Format 4 first measured 40% slower than format 3. It passed gohashtree a slice of children that was longer than twice the parents, and that library hashes all of them.
+- We expected packed groups to gain a third, from a count of instructions. The generator still takes about 70 ns an event, and no single line stands out.
+
+Considered: storing only every third level, which needs 10 bytes an event for groups of 4 against 8 and keeps the checksums. [Earlier](request-path.md) [trials](path-pacing.md) of huge pages and of profile-guided optimization had gained nothing, so we did not repeat them.
+
+## Whole runs
+
+`bcr-harness book run workloads/full-book.json --claims 500000 --borrowers 4096` on the full chain in tmpfs, on the quiet machine of 32 cores, **one run each**. The second has the changes above except the new leaf kernel and the four small ones,
+[the new scheduling](prover-scheduling.md#a-claim-on-its-own-goroutine), and `perf` attached for 10 s. Both passed every check. The replicas and watchers also took 10 to 15% less in the second,
+with few changes of their own, so that much of the gain may be the machine's.
+
+| | f61418b3 | Format 4 |
+|---|---|---|
+| Source, µs a claim | 1,090 | **691** |
+| Prove: p50; p99; maximum, ms | 48; 4,041; 10,251 | 71; 551; 1,841 |
+| Claims a second | 7,676 | 9,629 |
+
+The same two versions alternated on 4 busy cores with AVX-512, for 150,000 claims on 3M blocks with the `full` chain's group size, one replica and two watchers. The source took 662, 695 and 698 µs before, and 379, 477 and 474 after.
+The machine was less busy during the 379. With every change it took 415 (one run).
+
+Eight shards of 500,000 blocks hardly gain, because their groups were already small. Both versions ran at once on 4 cores (`RunningSource/routed`): 633, 545, 532 and 573 µs before, and 585, 504, 568 and 512 after. Half of a shard's time is outside its proofs, in HTTP and the scheduler.
+
+## What stands in the way of 300 µs
+
+**The target is missed.** This is the second run above. A roofline is an estimate for 152 members at 3 GHz, with two-way SHA extensions at 20 ns a block, and cache misses that overlap at 10 ns each.
+
+| Part | µs a claim | Roofline | How that is counted |
+|---|---|---|---|
+| Hashing 4 leaves a member | 126 | 40 | 13 blocks. The new kernel came later. |
+| Hashing the inner nodes | 60 | 60 | 10 nodes of two blocks |
+| Pairing nodes, and copying siblings | 50 | 15 | 7 misses |
+| Generating the events | 86 | 20 | About 130 multiplications |
+| Matching them | 43 | 5 | |
+| Locating and searching the tables | 90 | 10 | 6 misses |
+| The index | 41 | 5 | |
+| Compression, the members root, copies | 65 | 15 | 34 kB twice |
+| TLS and sending | 44 | 25 | 34 kB at 1.5 GB/s |
+| HTTP, decoding, scheduling, refutations | 86 | 15 | |
+| Sum | 691 | 210 | |
+
+The design's 62 µs assumed whole trees. With the 14 bytes an event that fit on one machine, hashing alone takes 100 µs on such a processor. No other part has more than a seventh.
+Fewer bytes on the wire would save at most the 109 µs of copies and sending, and [no sibling can be derived](claim-parts.md#options).

@@ -24,3 +24,15 @@ the answer inside the call, so a wrong answer is a failure. A source that loses 
 ## Wrong guess
 
 One demotion time for every failure sent a watcher back to a source that withheld proofs after 1 s. A wrong answer now costs the full 16 s at once (b02822f).
+
+## What is written once
+
+Endpoint selection was counted six times in Go. Reading them again gave:
+
+| Code | Decision |
+|---|---|
+| The client's loop for sources, and `parallel.CallHedged` for headers, builds and membership changes | Merged into `parallel.Hedge`. The callers of the second now start the next call after any failure, and not only that of the latest. |
+| Gateways; a shard's calls of other shards | They already used the replicas' and the sources' code. |
+| The failover between replicas | Kept. A write must not overlap with its repetition, so it probes a silent replica instead of hedging, and it tracks whether an attempt may have been applied. |
+| The order of replicas, and that of sources | Kept apart. Replicas are equals, and one is avoided for a fixed 2 s. Sources are a ranking of trust, with a demotion that doubles. One type would be a switch between the two. |
+| A watcher's indexes, and a certificate's signers | They select nothing: all indexes are asked, and a majority of the signers. |

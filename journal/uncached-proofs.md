@@ -58,3 +58,17 @@ Eight new processes on the `medium` chain had a random half of their tables evic
 
 The second row includes [parts from the shards](claim-parts.md), so the pass was not timed by itself. **The target of 0.5 s is missed,** here even with cached files, since 512 callers queue for 4 cores. On the cluster, a pass over 9 GB would take
 10 to 25 s, and claims are slow until then. The index still faults in pages of 2 MiB, one at a time.
+
+## With table format 4
+
+An undivided source of 300,000 blocks had a random half of its tables evicted in pieces of 64 KiB. It shared 4 cores with its callers, at load averages of 70 to 100. The versions alternated three times.
+
+| | f61418b3 | Format 4 | Format 4, all cached (one run) |
+|---|---|---|---|
+| The slowest of 30 lone claims of 10,000 members (`RunningSource/large`), s | 0.07; 0.06; 0.07 | 0.10; 0.18; 0.10 | 0.03 |
+| p99 of 6,000 claims from 512 callers (`RunningSource/routed`), s | 1.03; 0.78; 1.09 | 0.69; 0.84; 1.02 | 0.44 |
+
+**Lone claims meet the target of 0.5 s, and a saturated source misses it.** The slowest lone claim became slower, and we did not find why. Under saturation, the read-back and the advice double the CPU time, from 400 to between 610 and 760 µs a claim, and the queue doubles with it.
+
+At full size the disk is the limit. At 30,000 claims a second, each of 16 shards proves 285,000 members a second, so half of its tables would need 140,000 random reads a second until the file is back. No change was made for this.
+Not built: a second prefetch for tables of over 32 KiB, whose entries and differences still fault one at a time.
