@@ -39,7 +39,7 @@ no replica copies it, waits for it or verifies it. So a rebuild, `cluster add`, 
 |---|---|---|
 | When to verify | At once | Only when a disk needs the space: a rebuild would copy everything before that. |
 | What to delete | The oldest whole segment, once it is collected | Any segment: before the collection, one of its names could be sealed again under a later number, and then be absent from every replica. |
-| Packs that went straight to the archive | Left to the scrub | Reading them back: 250 MB/s on one follower at the peak, for packs of which no replica has a copy to evict |
+| Packs that went straight to the archive | At first left to the scrub. They are read back at 32 MiB/s since their [positions are evicted](state-eviction.md) too. | Reading them back at once: 250 MB/s on one follower at the peak |
 | Which bucket is read | That of the state's URL, whose index the command names | The writer's own, which is the previous one for a second after `set-archive` |
 
 The size of a pack from before rules version 5 is not in the table, so my first version would have read zero bytes of it from the archive. The test now evicts the packs of the v0.5.0 fixture.
@@ -52,13 +52,11 @@ The size of a pack from before rules version 5 is not in the table, so my first 
 | Log, of which positions are nearly all | About 5 TB in 220M objects, one a second |
 | Checkpoints | As much as the log, which counts as at least 32 KiB a second: about 10 TB |
 | Requests | 2.5 writes and 5.5 reads a second, and 10 more reads for the scrub, whose pass then takes over 127 days |
-| A replica | 64 GiB of packs with eviction, 5 GB of their index, and **about 5 TB of state**, because the positions are not evicted |
+| A replica | 64 GiB of packs with eviction, 5 GB of their index, and about 5 TB of state, until [its positions were evicted](state-eviction.md) |
 
 ## What remains
 
-- **The state is not evicted.** Seven years on a disk of 1 TB need the closed segments of `positions` in the archive too. Apply reads only those of open claims, and of a claim that late evidence names.
-  Each replica's segments differ in their first sequence, so the unit would be a range of sequences.
-- No run has had a history of ten times `--pack-cache-bytes`. The deletion is tested only in `packstore` and `packcore`, and neither the simulation nor the harness has the archive's faults.
+- The deletion of packs is tested only in `packstore` and `packcore`, and neither the simulation nor the harness has the archive's faults.
 - A checkpoint starts again after a change of the writer, which matters from about 100 GB of state.
 - After a restore without `--keep-archive`, the new epoch uploads every pack again.
 - A pack that every replica has lost before its upload stops the upload, and the alert fires. A backup fails on it too.

@@ -20,7 +20,7 @@ With state format 4, an empty replica needed 237 s to join 6M claims, and one th
 ## An empty replica
 
 It copies the state, and then serves as soon as a [majority has every pack](catch-up.md#packs). All runs are of 3M claims, with three replicas and the harness on the same 4 cores of a busy machine.
-6M claims were not measured. `workloads/rebuild.json` is that run.
+[With evicted positions](state-eviction.md#results), 6M claims take 31 to 37 s.
 
 | Seconds until it serves, in alternating runs | Unbuffered | 8 MiB of queue at each end (chosen) |
 |---|---|---|
@@ -47,15 +47,38 @@ Any mismatch, as after a vouch, or a failure to open the links, leads to a whole
 | Nothing, in one process | 563 of 3,091 MiB | 4.9 s instead of 13.5 |
 | 75 s at 2,500 claims a second, about 0.2 GB | About 0.8 GB | 18 s |
 
-So **the target is missed** whenever a replica has missed less than about a third of the state, and more than the log, which is retained for 30 s and up to 1 GiB. Pebble's tables are always sent. Those that are keyed by
-commit index could be copied locally through the last common seal. The wallet table would need the source to filter by the commit index in its values.
+So that missed the target whenever a replica had missed less than about a third of the state, because Pebble's tables were always sent.
+
+### Pebble's tables
+
+| Option | Outcome |
+|---|---|
+| A commit index in every row, or a journal of changed keys | Not built. Both cost apply time, and the rows in memory have no spare word. |
+| The receiver sends a hash for each range of keys | Not built. A few percent of changed wallets touch every range. |
+| The source infers the changes (chosen) | Most keys or values have a commit index or a sequence. The changed addresses follow from the claims, settlements, transfers and events since the base. |
+
+An inference can be incomplete, for example after a later change of apply. So both sides hash the merged tables, and a difference fails that snapshot and makes the next one whole.
+A test takes 320 small snapshots of random logs, of which none may fail.
+
+`go test ./internal/registry -run '^$' -bench Snapshot -benchtime 1x`, one run with 1M claims and 2M wallets, whose whole snapshot has 1,280 MB:
+
+| Missed claims | Copied, MB | For each byte of missed log |
+|---|---|---|
+| 10,000 | 12.4 | 1.47 |
+| 33,333 | 42.8 | 1.34 |
+| 100,000 | 118.2 | 1.30 |
+
+That is 1.0 to 1.1 times the state that those claims add. The time still grows with Pebble's tables, which the source reads and the receiver rewrites: 7 to 9 s, against 12 s for a whole snapshot, on busy cores.
+The small tables are always sent, of which that of series claims grows by one key for each.
+
+A source that omits gigabytes would send nothing meanwhile, and so none of the new entries that share the stream. It therefore sends one pair after every 4 MiB, which also lets the receiver merge at the same time.
 
 Damage in a linked file is no longer healed by a snapshot in passing. It is found by a later read, and then causes a whole one.
 
 ## Membership changes
 
 `cluster add` still waits until the new voter has every pack, so that a replica whose disk is too small is not promoted. `cluster remove` still has a majority read its packs. With
-[eviction](log-archive.md#eviction) both skip what the archive has returned, and take as long as the state. Without it they take as long as a rebuild with its packs. Neither was timed.
+[eviction](log-archive.md#eviction) both skip what the archive has returned, and take as long as the state. Without it they take as long as a rebuild with its packs. They were [timed](state-eviction.md#results) only with it.
 
 ## Not built
 
