@@ -30,6 +30,8 @@ const (
 	PriorityRefutation
 	// PriorityOperator commands share the queue of membership changes, and make every change in transit stale.
 	PriorityOperator
+	// PrioritySeries commands share the queue of refutations while that leaves it shorter than one small batch. The others are normal.
+	PrioritySeries
 )
 
 // proposal is a request of this replica's clients.
@@ -77,6 +79,10 @@ func (c *Core) ProposeCommand(priority Priority, command []byte, done func(resul
 	switch priority {
 	case PriorityRefutation:
 		queue = pb.Queue_QUEUE_REFUTATION
+	case PrioritySeries:
+		if c.proposals.bytes[pb.Queue_QUEUE_REFUTATION]+uint64(len(command)) <= c.config.Limits.ApplyBacklogBytes/2 {
+			queue = pb.Queue_QUEUE_REFUTATION
+		}
 	case PriorityOperator:
 		queue, payload.FencesMembership = pb.Queue_QUEUE_MEMBERSHIP, true
 	}

@@ -16,12 +16,14 @@ import (
 type Priority = core.Priority
 
 const (
-	// PriorityNormal is for every command but refutations, watermarks and those of the operator.
+	// PriorityNormal commands wait while the log is overloaded.
 	PriorityNormal = core.PriorityNormal
 	// PriorityRefutation commands enter the log ahead of normal ones and of ticks.
 	PriorityRefutation = core.PriorityRefutation
 	// PriorityOperator commands are never followed by a membership change whose Precondition was checked before them.
 	PriorityOperator = core.PriorityOperator
+	// PrioritySeries is for what every current verdict needs. A bounded amount of such commands passes the normal ones.
+	PrioritySeries = core.PrioritySeries
 )
 
 // readBatch is the linearizable reads that share one request to the leader.

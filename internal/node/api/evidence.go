@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/consensus/replica"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/ledger"
@@ -27,7 +28,7 @@ func (s *writeService) SubmitEvidence(ctx context.Context, request *bcrv1.Submit
 	if err != nil {
 		return nil, err
 	}
-	write := newNormalWrite(registry.EncodeEvidence(claimID, &proof))
+	write := newWrite(replica.PriorityNormal, registry.EncodeEvidence(claimID, &proof))
 	write.admit = func(ctx context.Context) error {
 		if err := s.admitEvidence(ctx); err != nil { // Evidence can end a wrong verdict, so it may use the reserved disk space.
 			return err
@@ -58,7 +59,7 @@ func (s *writeService) submitVerifiedEvidence(ctx context.Context, claimID commo
 	if err != nil {
 		return registry.Result{}, err
 	}
-	return s.submitUnbonded(ctx, newNormalWrite(registry.EncodeVerifiedEvidence(claimID, proof)))
+	return s.submitUnbonded(ctx, newWrite(replica.PriorityNormal, registry.EncodeVerifiedEvidence(claimID, proof)))
 }
 
 // checkAbsence returns nil if no member of the claim with claimID has position.

@@ -29,7 +29,7 @@ func (s *writeService) SubmitTransfer(ctx context.Context, request *bcrv1.Submit
 	if err != nil {
 		return nil, err
 	}
-	write := newNormalWrite(registry.EncodeTransfer(&transfer, signature))
+	write := newWrite(replica.PriorityNormal, registry.EncodeTransfer(&transfer, signature))
 	write.admit = s.admitTransfer
 	result, err := s.submitUnbonded(ctx, write)
 	if err != nil {
@@ -70,7 +70,7 @@ func (s *writeService) SubmitCheckpoint(ctx context.Context, request *bcrv1.Subm
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeCheckpointWithChunk(checkpoint, proof, request.GetCommittedHeaderChunk())))
+	result, err := s.submitUnbonded(ctx, newWrite(replica.PrioritySeries, registry.EncodeCheckpointWithChunk(checkpoint, proof, request.GetCommittedHeaderChunk())))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (s *writeService) SubmitConflict(ctx context.Context, request *bcrv1.Submit
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeConflict(first, second)))
+	result, err := s.submitUnbonded(ctx, newWrite(replica.PrioritySeries, registry.EncodeConflict(first, second)))
 	if err != nil {
 		return nil, err
 	}
@@ -100,16 +100,16 @@ func (s *writeService) SubmitRotation(ctx context.Context, request *bcrv1.Submit
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submitUnbonded(ctx, newNormalWrite(registry.EncodeRotation(rotation)))
+	result, err := s.submitUnbonded(ctx, newWrite(replica.PriorityNormal, registry.EncodeRotation(rotation)))
 	if err != nil {
 		return nil, err
 	}
 	return &bcrv1.SubmitRotationResponse{CommitIndex: uint64(result.CommitIndex)}, nil
 }
 
-// newNormalWrite returns a write of normal priority, which is coalesced with identical ones.
-func newNormalWrite(command []byte) unbondedWrite {
-	return unbondedWrite{priority: replica.PriorityNormal, key: sha256.Sum256(command), command: command}
+// newWrite returns a write that is coalesced with identical ones.
+func newWrite(priority replica.Priority, command []byte) unbondedWrite {
+	return unbondedWrite{priority: priority, key: sha256.Sum256(command), command: command}
 }
 
 // signedMessage is a claim, a transfer or a watermark.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/core"
 )
 
 // killLeaderUnderLoad offers percent of the capacity of Apply.
@@ -42,4 +44,16 @@ func TestThrottledLeaderAnswersTheWritesThatItCommits(t *testing.T) {
 	meter, _, followers := killLeaderUnderLoad(t, 100)
 	meter.runFor(12 * time.Second)
 	meter.requireLoad(4*time.Second, loadResult{claimsPerSecond: 0.2 * baseCapacity, p99Latency: 4900 * time.Millisecond}, followers)
+}
+
+func TestOnlyABoundedAmountOfSeriesCommandsPassesTheQueue(t *testing.T) {
+	meter, _, followers := killLeaderUnderLoad(t, 100)
+	meter.runFor(6 * time.Second)
+	var burst []*request
+	for range 100 {
+		burst = append(burst, meter.proposeCommand(followers[0], core.PrioritySeries, meter.workload.createTransfer()))
+	}
+	meter.runFor(200 * time.Millisecond)
+	require.NotNil(t, burst[0].result)
+	require.Nil(t, burst[len(burst)-1].result)
 }
