@@ -76,7 +76,7 @@ and uses such a reply only once its own committed log contains that position. No
 | The receiver's link is the limit, as in the first table | 9.53 s | 9.56 s |
 
 In the same run, a replica that lost 54% of its time to the host stayed out of service for 64 s while it received every pack. Sending a lagging replica no packs would help it, but only the sender can decide that,
-since it may need that replica for a majority. That is not built.
+since it may need that replica for a majority. The next section builds that.
 
 500 further runs of the random fault simulations passed, and reached every line of that code. With real processes on 4 busy cores, a leader that had missed 27 s at 2,500 claims a second served after 5.7 s. On
 [separate machines](whole-book-with-packs.md#third-round-e3fc18be) the copy then took 2.8 to 8.4 s, and the replica served after 5.7 to 13.8 s.
@@ -85,3 +85,87 @@ since it may need that replica for a majority. That is not built.
 
 **Question.** What limits the apply of a replica that returns under the whole book, and how much do its packs cost it? Four cores cannot offer that load, and have no links.
 The smallest cluster that can has 5 replicas, 8 sources, 7 gateways, 7 generators and 3 machines with 12 watchers in all.
+
+These are all runs that had the whole load, in order, with packs on the replicas and the leader killed at 20 s for 10 s. Four more failed in my scripts: the generators
+started too early, or the replicas not at all. The hosts of two replicas withheld 20 to 60% for parts of each run, and another replica was killed in each, so **the columns do not isolate the changes**. The simulation below does.
+The sources and watchers stayed at f61418b3, and the replicas also gained other work between the runs.
+
+| | Run A | Run B | Run C | Run D |
+|---|---|---|---|---|
+| Adds | Nothing | Omitted packs, paced fetches, the throttle's end | The limit during an absence; large batches for half of the log | Probes for packs, large batches, [the fix for reads](overload.md#the-reads-of-an-election) |
+| The killed replica applies, MB of log a busy second | 46 | 79 | 53 | 74 |
+| It answers after its start, s | 4.1 | 3.4 | 3.2 | 3.0 |
+| It serves after it answers (at most 10 s) | **15.7** | 9.3 | 7.8 | 8.0 |
+| Longest other outage (at most 10 s) | 0 | 1.0 | **16.6** | 3.3 |
+| Claims a second | 22,073 | About 27,000 | 23,365 | 25,222 |
+| Other failed checks | Cold watchers lagged 6.9 s | No report | None | A refutation took 2.27 s, in the run's third second |
+
+No run had a wrong claim, verdict or balance; B was not checked. None counts as capacity. Outside the crash they sealed 25,000 to 46,000 claims a second.
+
+### Where the time goes
+
+A claim has 1.2 kB in the log. The returning replica applies during its copy, and that thread is 95% busy from the first second to the last. So streaming in place of copying would gain nothing, and the return takes
+(missed + admitted meanwhile) / (its apply rate).
+
+| Part, in run B | MB of log | Remark |
+|---|---|---|
+| Missed in 10 s | About 290 | |
+| Missed during the start | About 95 | Of the start, the 2M balances of genesis take 1.6 s, Pebble and the address table 1.5 s, and the log 0.2 s |
+| Replayed, because the state was not flushed | 40 | 18 to 44 in the four runs |
+| Admitted during the return | About 150 | |
+
+Apply took 3.98 s of CPU time in the first 5 s: seals 2.09, settlements 1.17, refutations 0.36. Loading the terms of claims from before the crash, which the cache no longer had, was 0.67 of the settlements.
+On these machines a first write to a page costs about 15 µs, so fresh memory for the log, the memtables and the address cache was a quarter of all samples.
+
+### The log
+
+| Simulation: load in % of apply's capacity | 30 | 40 | 50 | 60 | 80 | 100 |
+|---|---|---|---|---|---|---|
+| Before | 7.2 s; 100% | 9.3; 100 | 10.1; 94 | 12.3; 81 | 19.1; 60 | Over 40; 106 |
+| The throttle lasts until the replica serves, and through a slow interval | 6.6; 100 | 7.5; 100 | 9.6; 93 | 11.7; 81 | 18.6; 60 | Over 40; 106 |
+| And [a bound on the queue](overload.md#a-queue-longer-than-its-timeout) | 6.6; 99 | 7.5; 95 | 9.6; 88 | 11.7; 80 | 18.6; 70 | Over 40; 106 |
+| And the limit during an absence, and large batches (chosen) | 6.4; 98 | 6.4; 91 | 6.9; 81 | 8.0; 75 | 7.7; 68 | 9.6; 58 |
+
+Each cell has the time until a leader that was down for 13 s is ready, and the share of the offered claims that were sealed in the 35 s from its crash, for seed 1. This load never resends a refused claim. At 100% the leader
+used to give the replica up as slow, and the 106% include the queue from before the crash.
+
+**The limit during an absence.** A replica that has missed 13 s at 80% of apply's capacity needs 10.4 s with nothing admitted, so no later throttle can meet the target. The leader now measures its own bytes for each second of apply,
+and slows claims as the log that a silent voter has missed approaches 6 s of that. It stops after the 20 s for which it retains the log for a restart.
+
+That is a real trade-off. At half the capacity it costs about 2.5 s of load, and a replica that never returns slows claims to as little as a quarter of the capacity until those 20 s have passed, and again after each election.
+In exchange the rate at which the target holds is no longer that of the slowest return. It assumes that the absent replica is as fast as the leader; in run A it was half as fast.
+
+| Least share of the capacity | Ready at 100%, s |
+|---|---|
+| A third | 10.0 |
+| 0.3 | 10.3, with large batches |
+| A quarter (chosen) | 9.2; 9.6 with large batches |
+
+**Large batches.** In run C the returning replica alternated between calls of 1 and 6 MiB, for 160 MB each, and applied 36 and 52 MB a second. In a run with little load it was 74 and 88, for 47 MB each.
+A call now takes half of the backlog, up to 125 ms of work. The simulation shows no such gain, because its cost for a call is small.
+
+### Packs
+
+A replica that is behind says so in its response to a pack. Writers then omit it while the others are a majority, and send to it all the same 300 ms after the first copy if that majority has not answered.
+Its own fetches wait for the log, and then have a window that shrinks with the rate of new packs. The proven set waits for the log too.
+
+My first version failed in run C. A replica whose host withheld 50 to 60% got only 20 MB/s of log, beside 100 to 130 MB/s of other traffic. I found three causes by reading, and did not separate them:
+
+- A deferral expired after 500 ms unless a response renewed it, and responses were late or timed out. It now lasts until a probe, one pack in 250 ms, is answered as caught up.
+- The 300 ms counted from the send, so a loaded majority looked like a stalled one.
+- "Behind" meant an apply backlog, or an append that ended below its commit index. A replica whose link is the limit has neither for much of the time, and then fetched at full speed. It now means the lag in bytes.
+
+In run D such a replica, with 25 to 50% withheld, was out of service for 3.3 and 0.7 s. A returning replica received 22 to 123 MB/s in all, and its missed packs had drained when the load ended.
+
+### Wrong guesses, and what was not built
+
+- **Transparent huge pages** for the whole process. The two replicas that had them applied 17 and 26% faster than in run A, but the other three ranged from 11% slower to 34% faster.
+- **The address table's folds** seemed to explain run A's first 2.5 s at 2 to 25 MB/s. Only 60,000 rows must be folded before the first apply, and a faster host passed that phase in 0.5 s.
+- **A snapshot in place of the log** was only estimated. The state grows by about as many bytes as the log, and installing it takes as long as a start, after which the log of that time is still to be applied.
+- **More frequent flushes** would save at most 0.6 s of the return, and cost every replica compactions.
+- **The header table** is verified after each start, which took 2.6 to 3.7 s of CPU time on other cores. Postponing it would delay the refutations that the replica then accepts.
+
+### What stands in the way
+
+While the leader was down, the other four had 11 to 15% of their cores idle and sealed about 15,000 claims a second, before any throttle. In 46.6 s of CPU time on one of them, the verdicts on the claims of 10 s earlier took 12.8,
+Pebble's compactions 5.6, and the page faults of one growth of the address cache 4.7.
