@@ -58,3 +58,63 @@ A strict priority would starve lenders during an overload. A limit that follows 
 ## Three times the capacity, and the recovery
 
 **Question.** Do the targets hold at a full three times, and how soon do they recover? The generator needs more cores than the replicas, so this takes one machine of 32 cores with replicas of 2.
+
+The workload `surge` offers 36,000 claims a second for 15 s and then 6,000, beside 12,000 verdicts a second, without retries. I ran it with three replicas, 3 watchers, the `small` chain and a window of 5 s.
+The capacity of 2,048 borrowers was 11,969, 9,840, 10,055 and 12,683 in four runs of the later build, because the machine's speed varied. These are all runs of `surge`, in order.
+
+| Run | Build | Sent a second | Sealed a second | Clock, % | Verdict p99, ms | Recovery, s |
+|---|---|---|---|---|---|---|
+| 1 | Later | 30,161 | 7,976 | 96.3 | 633 | 5.2 |
+| 2 | Later | 35,928 | 10,445 | 95.8 | 431 | 0.9 |
+| 3 | f61418b3 | 35,756 | 11,818 | 98.2 | 382 | 0.7 |
+| 4 | Later | 32,100 | 8,499 | 96.6 | 503 | 3.5 |
+| 5 | f61418b3 | 16,763 | 6,176 | 82.3 | 1,764 | 13.8 |
+| 6 | Later | 33,084 | 9,150 | 97.5 | 798 | 2.7 |
+| 7 | f61418b3 | 34,459 | 9,783 | 99.8 | 434 | 1.8 |
+| 8 | Later | 36,000 | 10,938 | 98.2 | 423 | 1.4 |
+| 9 | f61418b3 | 36,000 | 12,416 | 99.6 | 343 | 1.5 |
+| 10 | f61418b3 | 35,998 | 11,567 | 98.5 | 380 | 1.1 |
+| 11 | Later | 35,967 | 13,040 | 98.8 | 325 | 1.2 |
+
+None had a violation. The later build is 9acc31c9, or a near predecessor in runs 1 and 2. Run 5 had two elections, whose cause I did not find. The builds do not differ by more than the machine did.
+
+Runs 4, 6 and 8 directly followed a measurement of the capacity. They were offered 3.3, 3.3 and 2.8 times that, and their goodput was **86, 91 and 86%**, against a target of 90.
+The clock meets its 95%, and the recovery its 5 s in five runs of six. A recovery of over 1.5 s is mostly the generator's own backlog, since it could not send on time.
+**The verdict p99 misses its 250 ms.** It is already 125 to 173 ms at the capacity, and both cores are saturated: only verification has a bounded number of workers, while receiving and refusing claims
+competes with the log and the reads in Go's run queue. That cause is inferred from the profiles. The earlier replicas of 4 cores had 212 to 260 ms.
+
+In one run with retries, the client's window kept what it sent near the capacity. All 390,000 claims were sealed, at 10,548 a second during a surge of 5 s, and the slowest took 21 s. I did not measure their order there.
+
+## The reads of an election
+
+In [run C](catch-up.md#the-return-at-40000-claims-a-second-and-more) the whole book fell from 35,000 to 12,000 claims a second for as long as the leader was down, although nothing throttled it at first.
+Each survivor was refusing up to 50,000 plans, omission checks and verdicts a second, and its kernel time had doubled.
+
+At 100,000 reads a second, an election of half a second queues more than the 4 times 6,000 that the class held. A refused read tried every replica at once, and then again after 20 to 200 ms.
+Those attempts took the processors from the admitted reads, which kept the class full.
+
+| Change | Reason |
+|---|---|
+| A read backs off for 80 to 640 ms from its second refusal on | Claims already did. A refutation still does not. |
+| A multiplexed verdict, plan or omission check is charged 4 KiB, not 16 | A waiting read costs no CPU time, and these share their goroutine. The charge no longer covers a response of 16 KiB, which counts against the multiplexed request. |
+
+With both, no verdict was refused in run D, and the survivors sealed 22,000 claims a second at first, and then 15,000. They were still saturated, now by useful work. I did not measure the two changes separately.
+
+## A queue longer than its timeout
+
+In the simulation, a leader that throttled to a quarter of the offered load committed every write after its origin had given up at 5 s, and answered none for over 5 s. The limit on pending writes was in bytes, which is
+a short time only at the full rate. In run C the leader's queue reached 33 MB at 6 MB a second.
+
+Once a write has waited for 500 ms, a replica now admits only 2.5 s of writes at its own recent rate. With the rate of the last 3 s, and that as the limit, it remembered the time before the throttle, and answered 1,532 claims a second
+of about 4,000. With the last second it answers 3,616, at a p99 of 2.7 s. Such a refusal follows the verification and the pack, so it wastes them, as the timeout did.
+
+## The order of priority
+
+Checkpoints, conflicts and series claims waited in that same queue, although every current verdict needs them. They now take the queue of refutations while it holds under 256 KiB at their replica. Anyone can send a series claim,
+so without that bound they could delay refutations. In the simulation one commits within 200 ms beside a full queue.
+
+| Resource | Order |
+|---|---|
+| The log | Refutations, watermarks and those three; ticks; claims |
+| Processors | Separate workers for refutations and reads; claims; bulk reads. The proven set waits while the replica is far behind. |
+| The packs' disk and link | Series; claims; the leader's spare copy; fetches, which also wait for the log |
