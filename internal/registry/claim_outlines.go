@@ -14,6 +14,7 @@ type ClaimOutline struct {
 	// Wallet is the subject. MemberCount is 0 for a claim without one, whose members are in the match index or on no wallet.
 	Wallet                    common.Address
 	MemberCount               uint32
+	MembersRoot               common.Hash
 	FilterID                  uint64
 	FromHeight, ThroughHeight uint64
 	// UnfreezeEpoch is the attestor epoch that the latest unfreeze before the claim's checkpoint started, or 0. Rotations revoke
@@ -26,7 +27,7 @@ func (v *View) outlineClaim(sequence Sequence, record *registrypb.Claim) ClaimOu
 		Sequence: sequence, ID: getID(record), FilterID: record.GetFilterId(), FromHeight: record.GetFromHeight(), ThroughHeight: record.GetThroughHeight(),
 	}
 	if subject := getSubject(record); subject != nil {
-		outline.Wallet, outline.MemberCount = *subject, record.GetMemberCount()
+		outline.Wallet, outline.MemberCount, outline.MembersRoot = *subject, record.GetMemberCount(), getMembersRoot(record)
 	}
 	for _, revocation := range v.settings.Revocations {
 		if revocation.GetAttestorEpoch() <= record.GetAttestorEpoch() {

@@ -25,6 +25,7 @@ const (
 	chunkTable    table = 'c' // wallet, stream, highest position that the chunk may hold -> entries
 	pendingTable  table = 'p' // wallet, through height, sequence -> the rest of the outline
 	separateTable table = 's' // likewise
+	rootTable     table = 'r' // wallet, unfreeze epoch, members root -> (), for each claim that is not small and was merged in its turn
 	extractTable  table = 'x' // sequence -> compressed members
 )
 
@@ -47,6 +48,10 @@ func (t table) makeKey(wallet common.Address, numbers ...uint64) []byte {
 
 func (t table) makeOutlineKey(outline *registry.ClaimOutline) []byte {
 	return t.makeKey(outline.Wallet, outline.ThroughHeight, uint64(outline.Sequence))
+}
+
+func makeRootKey(outline *registry.ClaimOutline) []byte {
+	return append(rootTable.makeKey(outline.Wallet, outline.UnfreezeEpoch), outline.MembersRoot[:]...)
 }
 
 func makeExtractKey(sequence registry.Sequence) []byte {
@@ -92,7 +97,7 @@ func encodeOutline(outline *registry.ClaimOutline) []byte {
 	return encoded
 }
 
-// readOutline decodes the current key of pendingTable or separateTable. The result has no ID.
+// readOutline decodes the current key of pendingTable or separateTable. The result has no ID and no MembersRoot.
 func (c *cursor) readOutline() (*registry.ClaimOutline, error) {
 	key, value := c.iterator.Key(), varintReader{unread: c.getValue()}
 	if len(key) != outlineKeySize {

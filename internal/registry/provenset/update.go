@@ -132,19 +132,30 @@ func (u *updater) addClaim(wallets *registry.WalletReader, outline *registry.Cla
 		u.putValue(separateTable.makeOutlineKey(outline), encodeOutline(outline))
 		return nil
 	}
+	rootKey, isSmall := makeRootKey(outline), outline.MemberCount < minSeparateMembers
+	if !isSmall && u.reader.hasKey(rootKey) { // An earlier claim has merged the same members.
+		return nil
+	}
+	isMerged, err := u.mergeNewMembers(outline)
+	if !isMerged {
+		u.putValue(pendingTable.makeOutlineKey(outline), encodeOutline(outline))
+	} else if !isSmall {
+		u.putValue(rootKey, nil)
+	}
+	return err
+}
+
+// mergeNewMembers is mergeClaim for the newest claim. It reads no body if the chunks have every member.
+func (u *updater) mergeNewMembers(outline *registry.ClaimOutline) (isMerged bool, _ error) {
 	isHeld, err := u.markHeldMembers(outline)
 	if err != nil || isHeld != nil && !slices.Contains(isHeld, false) {
-		return err
+		return err == nil, err
 	}
 	body, err := u.view.GetBody(outline.Sequence)
 	if err != nil {
-		return err
+		return false, err
 	}
-	isMerged, err := u.mergeClaim(outline, body, u.config.ReadLocalMembers, isHeld)
-	if !isMerged {
-		u.putValue(pendingTable.makeOutlineKey(outline), encodeOutline(outline))
-	}
-	return err
+	return u.mergeClaim(outline, body, u.config.ReadLocalMembers, isHeld)
 }
 
 func (u *updater) canStaySeparate(outline *registry.ClaimOutline) (bool, error) {
