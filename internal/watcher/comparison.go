@@ -55,6 +55,8 @@ type chainComparison struct {
 	committed    *ledger.Checkpoint
 	commonHeight uint64
 	err          error
+	failure      error
+	failureOnce  sync.Once
 	// successor is the next attempt with the same pair, or nil. The mutex of comparisonCache guards it.
 	successor *chainComparison
 }
@@ -75,12 +77,18 @@ func (c *chainComparison) checkHeight(height uint64) error {
 	case c == nil || !c.isDone():
 		return errComparisonPending
 	case c.err != nil:
-		return apierror.New(apierror.RangeNotCovered, "%v", c.err)
+		return c.getFailure()
 	case height > c.commonHeight:
 		return apierror.New(apierror.RangeNotCovered, "the index is proven to have the registry's blocks only through height %d", c.commonHeight)
 	default:
 		return nil
 	}
+}
+
+// getFailure returns err with the reason of checkHeight. Every claim of every watcher asks for it, so it is formatted once.
+func (c *chainComparison) getFailure() error {
+	c.failureOnce.Do(func() { c.failure = apierror.New(apierror.RangeNotCovered, "%v", c.err) })
+	return c.failure
 }
 
 // hasFailed reports whether c has ended without a proof for height.

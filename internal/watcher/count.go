@@ -117,11 +117,12 @@ func (s *sweeper) newRepeatedCountTask(previous *task, claims []sealedClaim) *ta
 // has no result but its parts.
 func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome) (unchecked []sealedClaim, failures []checkResult) {
 	s.waitForSplitCounts(ctx, batch.claims)
-	if batch.kind == settledWork {
+	isBackup := s.Key == nil && !s.isSeries && len(batch.claims) > 0 && !batch.claims[0].isAssigned
+	// Without a slot, repeated counts would fill the run queue, and time out the comparison that they wait for. A first count has one.
+	if batch.kind == settledWork || isBackup && batch.kind == repeatedCount {
 		defer s.Indexes.acquireBackgroundSlot()()
 	}
-	// If a repeated or deferred count cost more than a first one, a watcher that has fallen behind would stay behind.
-	if s.Key == nil && !s.isSeries && len(batch.claims) > 0 && !batch.claims[0].isAssigned {
+	if isBackup { // If a repeated or deferred count cost more than a first one, a watcher that has fallen behind would stay behind.
 		ctx = index.WithSharedVerification(ctx, backupVerificationAge)
 	}
 	checker := s.takeChecker()
