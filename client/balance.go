@@ -2,7 +2,7 @@ package client
 
 import (
 	"math"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,16 +10,16 @@ import (
 // until it answers.
 const failurePenalty = 2 * time.Second
 
-// balancer selects the replica of each attempt. It is safe for concurrent use.
+// balancer selects the replica of each attempt. It is safe for concurrent use. It has no lock, at which
+// thousands of calls could wait between their selection and startAttempt, all for the same replica.
 type balancer struct {
-	mutex    sync.Mutex
 	replicas []replicaLoad
 }
 
 type replicaLoad struct {
-	attemptCount int
-	// avoidedUntil is zero unless the replica has failed since its last answer.
-	avoidedUntil time.Time
+	attemptCount atomic.Int64
+	// avoidedUntil is nil unless the replica has failed since its last answer.
+	avoidedUntil atomic.Pointer[time.Time]
 }
 
 // selectReplica returns a replica whose element of isExcluded is false or missing, and an avoided one only if there is no
@@ -27,43 +27,46 @@ type replicaLoad struct {
 func (b *balancer) selectReplica(firstIndex int64, isExcluded []bool, balancesLoad bool) (selectedIndex int64, isAvoided bool) {
 	const avoidedCost = math.MaxInt32 / 2
 	now := time.Now()
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	minCost := math.MaxInt
 	for offset := range int64(len(b.replicas)) {
 		index, cost := (firstIndex+offset)%int64(len(b.replicas)), 0
 		if balancesLoad {
-			cost = b.replicas[index].attemptCount
+			cost = int(b.replicas[index].attemptCount.Load())
 		}
-		if now.Before(b.replicas[index].avoidedUntil) {
+		if until := b.replicas[index].avoidedUntil.Load(); until != nil && now.Before(*until) {
 			cost += avoidedCost
 		}
 		if cost < minCost && (isExcluded == nil || !isExcluded[index]) {
 			selectedIndex, minCost = index, cost
 		}
 	}
-	if selected := &b.replicas[selectedIndex]; !selected.avoidedUntil.IsZero() && minCost < avoidedCost {
-		selected.avoidedUntil = now.Add(failurePenalty)
+	if until := b.replicas[selectedIndex].avoidedUntil.Load(); until != nil && minCost < avoidedCost {
+		b.replicas[selectedIndex].avoidedUntil.CompareAndSwap(until, new(now.Add(failurePenalty)))
 	}
 	return selectedIndex, minCost >= avoidedCost
 }
 
+// isOverloaded reports whether the replica at index has over maxExcessCount more attempts in flight than one that has not failed.
+func (b *balancer) isOverloaded(index int, maxExcessCount int64) bool {
+	attemptCount := b.replicas[index].attemptCount.Load()
+	for i := range b.replicas {
+		if other := &b.replicas[i]; other.avoidedUntil.Load() == nil && other.attemptCount.Load()+maxExcessCount < attemptCount {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *balancer) startAttempt(index int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.replicas[index].attemptCount++
+	b.replicas[index].attemptCount.Add(1)
 }
 
 func (b *balancer) finishAttempt(index int64, hasSucceeded bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.replicas[index].attemptCount--; hasSucceeded {
-		b.replicas[index].avoidedUntil = time.Time{}
+	if b.replicas[index].attemptCount.Add(-1); hasSucceeded {
+		b.replicas[index].avoidedUntil.Store(nil)
 	}
 }
 
 func (b *balancer) recordFailure(index int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.replicas[index].avoidedUntil = time.Now().Add(failurePenalty)
+	b.replicas[index].avoidedUntil.Store(new(time.Now().Add(failurePenalty)))
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/base/multiplex"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 // startAttempts returns how many of count balanced attempts each replica gets.
@@ -39,4 +42,17 @@ func TestFailedReplicaGetsOneCallForEachPenaltyUntilItAnswers(t *testing.T) {
 		load.finishAttempt(2, true)
 		require.Equal(t, []int{0, 0, 20}, load.startAttempts(20))
 	})
+}
+
+func TestOpenBatchAttractsCallsOnlyWithinOneBatchOfTheOtherReplicas(t *testing.T) {
+	const procedure = "/procedure"
+	replicas := replicaSet{load: balancer{replicas: make([]replicaLoad, 2)}, multiplexers: map[string][]*multiplexer{procedure: {{}, {}}}}
+	replicas.multiplexers[procedure][0].open.Store(new(batch[[]byte, bcrv1.CallResult]))
+	for range multiplex.MaxCallCount + 1 {
+		require.Equal(t, 0, replicas.findOpenBatch(procedure))
+		replicas.load.startAttempt(0)
+	}
+	require.Equal(t, -1, replicas.findOpenBatch(procedure))
+	replicas.load.recordFailure(1)
+	require.Equal(t, 0, replicas.findOpenBatch(procedure), "a failed replica is idle, but no alternative")
 }

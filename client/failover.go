@@ -320,6 +320,7 @@ func (f *failover) recordError(err error, reason apierror.Reason) {
 func (f *failover) sendAttempt(
 	ctx context.Context, next connect.UnaryFunc, request connect.AnyRequest, timeout time.Duration,
 ) (response connect.AnyResponse, wasSent bool, err error) {
+	f.replicas.load.startAttempt(f.index) // Nothing may block between the selection and this.
 	delay := probeDelay
 	if f.wasSilent || f.lackedQuorum { // Hosts that fail together do not fail at the same instant.
 		delay = 0
@@ -327,7 +328,6 @@ func (f *failover) sendAttempt(
 	ctx, cancel := upload.WithTimeout(f.bindContext(ctx), timeout)
 	defer f.cancelOnSilence(ctx, cancel, delay)()
 	var wasConnected atomic.Bool
-	f.replicas.load.startAttempt(f.index)
 	response, err = next(traceConnection(ctx, &wasConnected), request)
 	f.replicas.load.finishAttempt(f.index, err == nil)
 	f.wasSilent = errors.Is(context.Cause(ctx), errSilent)
