@@ -86,6 +86,8 @@ What remains grows with the number of claims, at 15 GB a year. An empty replica 
 - Random logs are replayed through restarts, snapshots with and without a base, and power losses, on segments of 4 KiB. One test has a power loss before every write of a deletion.
 - In the simulation, replicas evict under the random faults, and must hash alike.
 - Five replicas on injected time lose every disk and then the archive. Positions and required members are `UNAVAILABLE`, while verdicts and refutations continue.
+- Once, with real processes: an archive with evicted positions was restored with its packs, backed up to a file and restored again. Both clusters passed `bcr audit` without the archive.
+  A follower that was down for 85 s under large claims recovered from a snapshot in 0.4 s.
 
 A hung archive was not tested, only an absent one.
 
