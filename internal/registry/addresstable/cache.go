@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 const (
@@ -95,7 +97,7 @@ func newCache(expectedRowCount, maxSlotCount int) *cache {
 	for isOverloaded(expectedRowCount, slotCount) {
 		slotCount *= 2
 	}
-	return &cache{slots: make([]cacheSlot, min(slotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
+	return &cache{slots: prefetch.MakeTable[cacheSlot](min(slotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
 }
 
 func isOverloaded(rowCount, slotCount int) bool { return rowCount > slotCount/8*5 }
@@ -140,7 +142,7 @@ func (c *cache) putRow(address common.Address, row Row, ordinal uint32) *cache {
 }
 
 func (c *cache) buildLargerCache() *cache {
-	larger := &cache{slots: make([]cacheSlot, 2*len(c.slots)), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
+	larger := &cache{slots: prefetch.MakeTable[cacheSlot](2*len(c.slots)), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
 	for i := range c.slots {
 		if slot := &c.slots[i]; slot.header.Load() != 0 {
 			larger.insertRow(slot.loadAddress(), slot.loadRow(), getOrdinal(slot.header.Load()))
