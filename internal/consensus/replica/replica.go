@@ -43,7 +43,7 @@ var limits = core.Limits{
 	ApplyBacklogBytes:  512 << 10,
 	LagBytes:           8 << 20,
 	BatchBytes:         1 << 20,
-	BusyBytesPerSecond: 4 << 20,
+	BusyBytesPerSecond: 12 << 20,
 	SyncIntervalBytes:  32 << 20,
 	RetainedBytes:      96 << 20,
 	MaxRetainedBytes:   1 << 30,
