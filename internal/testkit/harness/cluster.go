@@ -61,7 +61,11 @@ func (h *Harness) openCluster(ctx context.Context, target *cluster, config *work
 		err = target.connectClients()
 	}
 	if err == nil && h.options.ArchiveURL != "" {
-		err = target.setArchive(ctx, h.options.ArchiveURL, config.Faults != nil && target.book == nil)
+		url := h.options.ArchiveURL
+		if config.Faults != nil && target.book == nil {
+			url = target.injector.ProxyArchive(url, h.options.Binary)
+		}
+		err = target.setArchive(ctx, url)
 	}
 	if err == nil {
 		err = target.waitForWatchers(ctx)
@@ -83,12 +87,9 @@ func (c *cluster) connectClients() error {
 	return err
 }
 
-func (c *cluster) setArchive(ctx context.Context, url string, hasFaults bool) error {
+func (c *cluster) setArchive(ctx context.Context, url string) error {
 	if c.local == nil {
 		return errors.New("the harness cannot set the archive of a running cluster: use bcr cluster set-archive")
-	}
-	if hasFaults {
-		url = c.injector.ProxyArchive(url)
 	}
 	token, err := provision.ReadOperatorToken(c.local.Layout.OperatorTokenPath())
 	if err == nil {

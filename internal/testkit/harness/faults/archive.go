@@ -64,9 +64,10 @@ type objectDamage struct {
 
 // archiveProxy passes the requests of all processes to an S3 server. It keeps their Host header, which their signature covers.
 type archiveProxy struct {
-	url     string
-	server  *httptest.Server
-	forward *httputil.ReverseProxy
+	// binary is the bcr that restores from url.
+	url, binary string
+	server      *httptest.Server
+	forward     *httputil.ReverseProxy
 
 	mutex  sync.Mutex
 	active map[Kind]Step
@@ -76,7 +77,7 @@ type archiveProxy struct {
 }
 
 // ProxyArchive returns the URL at which the faults affect the archive at archiveURL. That is archiveURL unless it names an endpoint.
-func (i *Injector) ProxyArchive(archiveURL string) string {
+func (i *Injector) ProxyArchive(archiveURL, binary string) string {
 	location, err := url.Parse(archiveURL)
 	if err != nil {
 		return archiveURL // The registry refuses it.
@@ -86,7 +87,7 @@ func (i *Injector) ProxyArchive(archiveURL string) string {
 	if err != nil || endpoint.Host == "" {
 		return archiveURL
 	}
-	i.archive = &archiveProxy{active: map[Kind]Step{}, objects: map[string]objectDamage{}, forward: httputil.NewSingleHostReverseProxy(endpoint)}
+	i.archive = &archiveProxy{binary: binary, active: map[Kind]Step{}, objects: map[string]objectDamage{}, forward: httputil.NewSingleHostReverseProxy(endpoint)}
 	i.archive.forward.Transport, i.archive.forward.ErrorLog = &http.Transport{MaxIdleConnsPerHost: 256}, log.New(io.Discard, "", 0)
 	i.archive.server = httptest.NewServer(i.archive)
 	options.Set("endpoint", i.archive.server.URL)

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
-	"github.com/wuyan-lending/bcr/internal/node/backup"
-	"github.com/wuyan-lending/bcr/internal/node/logarchive"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -25,36 +26,46 @@ type restoredCluster struct {
 	report *bcrv1.BackupReport
 }
 
-// restoreArchive completes config with a new directory, and repeats the restore until it succeeds or ctx ends.
-func (i *Injector) restoreArchive(ctx context.Context, cluster *devnet.Cluster, config backup.RestoreConfig) (restored restoredCluster, _ error) {
+// restoreArchive repeats bcr restore with flags in a new directory, until it succeeds or ctx ends. published has the genesis file.
+func (i *Injector) restoreArchive(ctx context.Context, cluster *devnet.Cluster, published provision.Layout, flags ...string) (restored restoredCluster, _ error) {
 	addresses, addressErr := devnet.FindFreeAddresses(2)
 	directory, directoryErr := os.MkdirTemp(string(cluster.Layout), "restored-")
 	if err := errors.Join(addressErr, directoryErr); err != nil {
 		return restored, err
 	}
-	restored.layout = provision.Layout(directory)
-	config.Layout, config.ArchiveURL, config.Epoch = restored.layout, i.archive.url, uint64(time.Now().UnixMilli())
-	_, err := provision.InitializeCluster(config.Layout, provision.Config{
+	restored = restoredCluster{provision.Layout(directory), new(bcrv1.BackupReport)}
+	_, err := provision.InitializeCluster(restored.layout, provision.Config{
 		Source: cluster.Genesis.Source, Attestors: cluster.Genesis.Attestors, Limits: cluster.Genesis.Limits,
 		Replicas: []genesis.Replica{{ID: 1, PeerAddress: addresses[0], ClientURL: "http://" + addresses[1]}},
 	})
-	for err == nil {
-		if restored.report, err = backup.Restore(ctx, config); err == nil || wait.Sleep(ctx, time.Second) != nil {
-			break
-		}
-		err = nil
+	if err != nil {
+		return restored, err
 	}
-	return restored, err
+	arguments := append([]string{"restore", "--json", "--dir", directory, "--genesis", published.GenesisPath(), i.archive.url}, flags...)
+	for lastErr := error(nil); ; {
+		var messages bytes.Buffer
+		command := exec.CommandContext(ctx, i.archive.binary, arguments...)
+		command.Stderr = &messages
+		output, err := command.Output()
+		if err == nil {
+			return restored, protojson.Unmarshal(output, restored.report)
+		}
+		if lastErr == nil || ctx.Err() == nil { // The attempt that ctx has ended names no cause.
+			lastErr = fmt.Errorf("%w: %s", err, &messages)
+		}
+		if wait.Sleep(ctx, time.Second) != nil {
+			return restored, lastErr
+		}
+	}
 }
 
 func (f *fault) runSuccessor(ctx context.Context) error {
-	config := backup.RestoreConfig{Published: f.cluster.Genesis, Point: logarchive.RestorePoint{Epoch: 1}, KeepArchive: true}
-	restored, err := f.injector.restoreArchive(ctx, f.cluster, config)
+	restored, err := f.injector.restoreArchive(ctx, f.cluster, f.cluster.Layout, "--from-epoch=1", "--keep-archive")
 	if err != nil {
 		return err
 	}
 	process := devnet.NewProcess("successor", filepath.Join(f.cluster.LogDirectory(), "successor.log"), func() *exec.Cmd {
-		return exec.Command(f.injector.harnessBinary, "node", "--data-dir", restored.layout.ReplicaDirectory(1), "--source", strings.Join(f.cluster.SourceURLs, ","))
+		return exec.Command(f.injector.archive.binary, "node", "--data-dir", restored.layout.ReplicaDirectory(1), "--source", strings.Join(f.cluster.SourceURLs, ","))
 	})
 	if err := process.Start(); err != nil {
 		return err
@@ -76,19 +87,15 @@ func (i *Injector) CheckRestores(ctx context.Context, cluster *devnet.Cluster, c
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	checkRestore := func(published *genesis.Genesis, point logarchive.RestorePoint, expectedCount uint64) error {
-		restored, err := i.restoreArchive(ctx, cluster, backup.RestoreConfig{Published: published, Point: point})
+	checkRestore := func(published provision.Layout, expectedCount uint64, flags ...string) error {
+		restored, err := i.restoreArchive(ctx, cluster, published, flags...)
 		if err == nil && restored.report.GetClaimCount() != expectedCount {
-			return fmt.Errorf("a restore to %+v has %d claims, expected %d", point, restored.report.GetClaimCount(), expectedCount)
+			return fmt.Errorf("a restore with the flags %v has %d claims, expected %d", flags, restored.report.GetClaimCount(), expectedCount)
 		}
 		return err
 	}
-	if err := checkRestore(cluster.Genesis, logarchive.RestorePoint{Epoch: 1, CommitIndex: commitIndex}, claimCount); err != nil || i.successor == nil {
+	if err := checkRestore(cluster.Layout, claimCount, "--from-epoch=1", fmt.Sprint("--commit-index=", commitIndex)); err != nil || i.successor == nil {
 		return err
 	}
-	published, err := genesis.Load(i.successor.layout.GenesisPath())
-	if err != nil {
-		return err
-	}
-	return checkRestore(published, logarchive.RestorePoint{}, i.successor.report.GetClaimCount())
+	return checkRestore(i.successor.layout, i.successor.report.GetClaimCount())
 }

@@ -15,7 +15,7 @@ func TestDamagedWriteOutlastsItsFaultUntilItIsRepeated(t *testing.T) {
 	store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, content) }))
 	defer store.Close()
 	injector := new(Injector)
-	require.NotContains(t, injector.ProxyArchive("s3://bucket?endpoint="+store.URL), store.Listener.Addr().String())
+	require.NotContains(t, injector.ProxyArchive("s3://bucket?endpoint="+store.URL, ""), store.Listener.Addr().String())
 	defer injector.Close()
 	countResponses := func(method string) map[string]int {
 		counts := map[string]int{}
