@@ -86,7 +86,7 @@ since it may need that replica for a majority. The next section builds that.
 **Question.** What limits the apply of a replica that returns under the whole book, and how much do its packs cost it? Four cores cannot offer that load, and have no links.
 The smallest cluster that can has 5 replicas, 8 sources, 7 gateways, 7 generators and 3 machines with 12 watchers in all.
 
-These are all runs that had the whole load, in order, with packs on the replicas and the leader killed at 20 s for 10 s. Four more failed in my scripts: the generators
+These are all runs that had the whole load, in order, with packs on the replicas and the leader killed at 20 s for 10 s. Five more failed in my scripts: the generators
 started too early, or the replicas not at all. The hosts of two replicas withheld 20 to 60% for parts of each run, and another replica was killed in each, so **the columns do not isolate the changes**. The simulation below does.
 The sources and watchers stayed at f61418b3, and the replicas also gained other work between the runs.
 
