@@ -367,8 +367,10 @@ func TestNearlyFullReplicaIsReadyWithoutPacksOnlyBesideACompleteMajority(t *test
 // sealUnderLoad seals a pack while writer 1 has had enough load for the archive.
 func (c *testCluster) sealUnderLoad(priority packstore.Priority) registry.Body {
 	placement, writer := packcore.Placement{VoterIDs: allVoters, ArchiveURL: c.archiveURL, ArchiveIndex: 1}, c.replicas[1].writer
+	writer.mutex.Lock() // The last put of an earlier pack may still read the time.
 	writer.router, writer.getTime = packcore.Router{}, func() time.Duration { return 0 }
 	writer.router.SelectRoute(-250*time.Millisecond, placement, 1<<30)
+	writer.mutex.Unlock()
 	body, err := c.sealPack(1, placement, priority)
 	require.NoError(c.t, err)
 	return body
