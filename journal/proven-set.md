@@ -65,6 +65,23 @@ The third claim is free because the set remembers the roots that it has merged. 
 
 In the run of 2M claims on separate machines, a profile of one replica had 1.9% in the check and 1.2% in the upkeep, without their HTTP requests.
 
+## Overlapping claims
+
+`end-to-end` no longer repeats its bodies. Its claims are random ranges of a limited number of wallets, so the merges were [a fifth of the replicas' CPU time](replica-cpu.md). The set now first looks up a claim's positions, which are
+local, in the wallet's chunks. A claim without a new member needs no body, and of any other only the new members are grouped and merged.
+
+| Share of the replicas' CPU time, on four busy cores; one run each | Upkeep | Of which the comparison |
+|---|---|---|
+| Before, 10,000 to 25,000 claims into the run | 14.5% | |
+| Skipping only claims without a new member, likewise | 15.0% | 2.6% |
+| Also skipping the held members of the others, 15,000 to 40,000 claims into the run | 12.6% | |
+| The same 80,000 claims into the run, before its buffer was reused | 10.0% | 3.5% |
+
+I expected most claims to have no new member from the start. That holds only once the wallets are covered. About half of what then remains is the seeks and the read of a pack for each small claim. Leaving up to eight of those
+unmerged was not built: after an eviction, each would cost every query a read from the archive.
+
+I also removed the table of merged roots, as redundant. In `surge.json`, which repeats its bodies, the upkeep then rose from 1.6 to 4.1 of 43 CPU seconds, so claims of 128 members or more use it again.
+
 ## Wrong guesses and limits
 
 - I expected the model test to cover everything. Three of six mutations survived it: keeping the later of two sequences, a root without its epoch, and no second search after damage.
