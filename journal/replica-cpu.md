@@ -8,7 +8,7 @@ With everything on 32 cores, [five replicas took 1,700 µs for a claim of `end-t
 
 "Quiet" is a virtual machine of 32 cores that ran nothing else: an AMD EPYC without AVX-512. Its runs are `end-to-end` without the kill, for 10 to 15 s and with a window of 3 s, so they have about
 100,000 claims. The first run on a new machine lost about 15% to page faults. "Busy" is four cores of a shared machine with AVX-512, and 9 watchers. Profiles are `perf record -g` of all five replicas
-for 4 or 5 s, so they include the kernel. Each sample counts for one part, and the shares are scaled to the run's CPU time. The rooflines are estimates.
+for 4 or 5 s, so they include the kernel. "bd9b3db2" is that commit before its last rebase. Each sample counts for one part, and the shares are scaled to the run's CPU time. The rooflines are estimates.
 
 | µs a claim, quiet | Roofline | `end-to-end` at f61418b3 | With 5 Go processors each | At bd9b3db2 | `full-book` of 150,000 claims at f61418b3, 5 processors |
 |---|---|---|---|---|---|
@@ -78,8 +78,8 @@ In busy profiles, a further verdict costs a replica 24 µs and the generator abo
 
 ## What stands in the way
 
-- **The profile is flat.** Beside the proven set and the proofs, no part exceeds 11%, and most are 3 to 20 times their roofline. The kernel is 25% of the whole, Pebble 11% and allocation 7%, in hundreds of call paths.
-  A replica handles about 60 claims for each write of its log and batch of apply. So apply took 10 to 11 µs of CPU time a claim, and 14 of wall time, against a target of 6.
+- **The profile is flat.** Beside the proven set and the proofs, no part exceeds 13%, and most are 3 to 20 times their roofline. The kernel is 25% of the whole, Pebble 11% and allocation 7%, in hundreds of call paths.
+  A replica handles about 60 claims for each write of its log and batch of apply. So apply took about 10 µs of CPU time a claim, and 14 of wall time, against a target of 6.
 - **A gateway** took 343 µs (busy, one run): proofs 128, the signature 56, reading uploads 30, and sending packs 23. Those four alone exceed its target of 200.
 - **`end-to-end` is a closed loop.** Its 512 borrowers need a cycle of 51 ms for 10,000 claims a second, and took 59 with 15% of the machine idle. The replicas held the omission check for 8 ms, the claim for 21 and
   the verdict for 8. The rest is the proof and the client's batches.
