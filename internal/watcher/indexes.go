@@ -77,6 +77,7 @@ func (s *IndexSet) acquireBackgroundSlot() (release func()) {
 		return func() {}
 	}
 	s.backgroundSlots <- struct{}{}
+	runtime.Gosched() // Go runs the receiver of a slot next, so on one processor a backlog would precede every goroutine with I/O.
 	return func() { <-s.backgroundSlots }
 }
 
