@@ -122,6 +122,21 @@ I first meant to let the count itself wait longer. That delays its false claims,
 
 A checker also remembered one proven checkpoint, by address. Each shard of an index has its own, so with eight shards most claims took the slow path. It now remembers all. That is not measured.
 
+### A process that never recovered
+
+To measure those changes under saturation, I ran a book of 50,000 claims with 300 watchers, three replicas and 2,048 borrowers on four cores that other jobs also used. Each process of 100 watchers had one processor.
+Two of them were still recounting six minutes later. A comparison had timed out, each watcher ran up to four repeated counts, and every later comparison timed out in the run queue behind those 400 goroutines.
+
+| Each after the previous one | Load average | Watchers' µs a claim | Refutation: median; slowest, s | Largest lag, s |
+|---|---|---|---|---|
+| Before this section's and the earlier changes | Not noted | 1,805 | 0.73; 4.1 | 53 |
+| With the earlier changes | 89 | Did not end | | |
+| A backup's repeated count needs a background slot | 50; 34 rising to 197; 197 | 625; no end in 150 s; 753 | 0.50, 0.54; 1.6, 2.4 | 13; 27 |
+| A count yields the processor once it has its slot | 132; 181 | 520; 409 | 0.18, 0.19; 1.0, 0.9 | 11; 10 |
+
+The slot alone did not suffice. Go runs the receiver of a channel next, and takes only every 61st goroutine from the queue in which those with I/O wait, so calls still timed out. That is inferred from the scheduler's rules.
+With the yield, no watcher logged a timeout. Every run still failed the limit of 5 s on the lag, on a machine that was overloaded several times. No test covers these two changes.
+
 ### The count
 
 Counting the same 3,000 claims repeatedly was only 8% faster than counting 50,000, so here instructions set the time, and not memory. The earlier guess of cache misses was wrong for a process of many watchers.
