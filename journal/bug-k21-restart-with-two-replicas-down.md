@@ -1,4 +1,4 @@
-# A restart while two of five replicas are down ends the quorum (open)
+# A restart while two of five replicas are down ends the quorum (fixed)
 
 The operator guide described it. An independent tester, which was a model, showed it on running processes. Reproduction:
 `k21-restart-with-two-replicas-down`.
@@ -14,8 +14,9 @@ are cut off while 3, 4 and 5 acknowledge a claim; then 4 and 5 stop, and 3 resta
 claim. A marker of a clean shutdown does not help, because the old copy can have one too. Only a fact from outside the disk tells the two apart, such
 as a hardware counter or the word of the operator, which `vouch` is.
 
-**Fix.** Not attempted for five voters, for that reason. Six voters need the same three witnesses and have them, so the deployment guide uses six hosts.
+**Fix.** A [suspension](suspension.md) rules out the second history before the restart. The limit remains if the restart comes within 2 s of the other two failures.
+Six voters need the same three witnesses and have them, so the deployment guide uses six hosts.
 `TestSixVotersSurviveARestartAfterTheLossOfAZone` and the workload `zone-loss` test that.
 The longest write gap of that workload was 1.0 s on a quiet machine, and 1.9 and 3.0 s while other work saturated its four cores.
 
-**Test.** `TestKnownIssueRestartWithTwoReplicasDownEndsQuorum`, which is expected to fail.
+**Test.** `TestEachReplicaRestartsWhileTwoOfFiveAreDown`.

@@ -69,24 +69,6 @@ func TestKnownIssueFalseClaimBecomesFinalBeforeDelayedRefutation(t *testing.T) {
 	})
 }
 
-// Expected to fail: three running replicas of five have a quorum, even after one of them has restarted.
-func TestKnownIssueRestartWithTwoReplicasDownEndsQuorum(t *testing.T) {
-	runOnInjectedTime(t, node.Config{}, func(t *testing.T, cluster *memoryCluster) {
-		cluster.stopReplica[4]()
-		cluster.stopReplica[3]()
-		cluster.sealClaim(cluster.draftClaim(emptyHistory))
-
-		cluster.stopReplica[2]()
-		cluster.startReplica[2]()
-		time.Sleep(20 * time.Second)
-		requireReason(t, apierror.NoQuorum, getError(cluster.newDirectClient(0).GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})))
-		require.ErrorContains(t, getError(cluster.newDirectClient(2).GetRegistry(t.Context(), &bcrv1.GetRegistryRequest{})), "needs replies from 3")
-
-		cluster.startReplica[3]()
-		cluster.sealClaim(cluster.draftClaim(emptyHistory))
-	})
-}
-
 // Expected to fail: a replica whose disk is below its reserve stores no further transfer.
 func TestKnownIssueLogUsesDiskReserveOfMinority(t *testing.T) {
 	t.Parallel()

@@ -177,7 +177,7 @@ func (b *batch) applyInputs(machine statemachine.StateMachine, inputs []statemac
 func (b *batch) addEntry(inputs []statemachine.Entry, entry *raftpb.Entry) []statemachine.Entry {
 	applied := appliedEntry{decodedEntry: decodeEntry(entry), id: raftlog.IdentifyEntry(entry)}
 	b.membership = b.membership.applyEntry(applied.id.Index, applied.decodedEntry)
-	applied.changesMembership = applied.changesMembership && b.membership.Index == applied.id.Index
+	applied.changesMembership = applied.changesMembership && b.membership.getLastChangeIndex() == applied.id.Index
 	input := statemachine.Entry{
 		Index: statemachine.CommitIndex(applied.id.Index), Term: applied.id.Term, ConfigurationIndex: statemachine.CommitIndex(b.membership.Index), RulesVersion: applied.payload.GetRulesVersion(),
 	}
@@ -221,7 +221,7 @@ func (c *Core) acknowledgeApply(work *batch, entries []*raftpb.Entry) {
 			c.leadership.isChangePending = false
 		}
 		if entry.changesMembership {
-			applied := c.node.ApplyConfChange(changeFromProto(entry.payload.GetMembershipChange()).toConfChange())
+			applied := c.node.ApplyConfChange(entry.toConfChange())
 			c.config.Logger.Info("applied a membership change",
 				"index", entry.id.Index, "voters", applied.GetVoters(), "learners", applied.GetLearners())
 			c.connectToMembers()

@@ -138,7 +138,7 @@ func (m *creditMonitor) handleTimer(now, elapsed time.Duration) {
 	switch {
 	case !isHealthy || m.roundDeadline != 0 && now > m.roundDeadline:
 		m.lostTime, m.countedUntil, m.roundDeadline = 0, now, 0
-	case c.election.leaderID == raft.None || c.leadership != nil || !slices.Contains(c.state.membership.GetVoters(), c.config.ID):
+	case c.election.leaderID == raft.None || c.leadership != nil || !slices.Contains(c.state.membership.getActiveVoters(), c.config.ID):
 		m.countedUntil, m.roundDeadline = now, 0
 	case m.roundDeadline == 0:
 		m.startRound(0, maxHealthyDelay, func([]uint64) { m.countLostTime(now) })

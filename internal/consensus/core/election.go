@@ -99,6 +99,9 @@ func (c *Core) stepPeerMessage(message *raftpb.Message, envelope *pb.Message) {
 	now := c.environment.Now()
 	c.quorum.heardAt[message.GetFrom()] = now
 	c.quorum.peerSentAtMs[message.GetFrom()] = envelope.GetSentAtMs()
+	if c.leadership != nil {
+		c.leadership.getFollower(message.GetFrom()).heardIDs = envelope.GetHeardIds()
+	}
 	if message.GetType() == raftpb.MsgAppResp {
 		c.raiseTerm(message.GetTerm()) // A fenced follower answers a leader of a lower term with this type.
 		if c.leadership != nil && !message.GetReject() {

@@ -25,7 +25,7 @@ func (c *Core) startHandover(id uint64) {
 		return
 	}
 	var successor, successorIndex uint64
-	for _, voter := range c.state.membership.GetVoters() {
+	for _, voter := range c.state.membership.getActiveVoters() {
 		matchIndex, isCurrent := c.leadership.getFollowerProgress(voter)
 		if c.startup.isExcluded(voter, c.election.term+1) {
 			matchIndex = 1 // It is the last choice.

@@ -29,7 +29,7 @@ func (l *leadership) createTickEntry() *raftpb.Entry {
 		Sequence:           sequence,
 		CreditMs:           tick.CreditMs,
 		StartDelayMs:       tick.StartDelayMs,
-		ConfigurationIndex: l.core.state.membership.Index,
+		ConfigurationIndex: l.core.state.membership.getLastChangeIndex(),
 	}}})}
 }
 

@@ -36,6 +36,10 @@ type leadership struct {
 	isTickDue       bool
 	followers       map[uint64]*follower
 	isChangePending bool // a membership change is in the log but not applied
+	// bareMajoritySince is the time since which exactly a majority of the voters has been responsive, or 0.
+	bareMajoritySince time.Duration
+	// hasSpareVoter reports that more than a majority was responsive at the last timer event.
+	hasSpareVoter bool
 	// firstReplyAt is one round trip, as long as that of the votes, after the election. Raft's quorum check starts then.
 	firstReplyAt time.Duration
 }
@@ -54,6 +58,8 @@ type follower struct {
 	appliedIndex, startAppliedIndex uint64
 	// laggingSince is the start of the first of the consecutive slackIntervals in which it has lagged and applied entries, or 0.
 	laggingSince time.Duration
+	// heardIDs is Message.HeardIds of its last message.
+	heardIDs []uint64
 	// retention is what the leader requests for it if it falls behind.
 	retention retention
 }
@@ -101,6 +107,7 @@ func (l *leadership) handleTimer(now time.Duration) {
 		l.isTickDue = true
 	}
 	l.adjustSlack(now)
+	l.observeResponsiveVoters(now)
 	if l.core.shouldResign() {
 		l.core.startHandover(AnyVoter)
 	}
@@ -140,7 +147,9 @@ func (l *leadership) appendProposals() {
 			entries = append(entries, &raftpb.Entry{Data: queue.popPayload()})
 		}
 	}
-	if queue := &l.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && l.canChangeMembership() {
+	if entry := l.createSuspensionEntry(); entry != nil {
+		entries, l.isChangePending = append(entries, entry), true
+	} else if queue := &l.queues[pb.Queue_QUEUE_MEMBERSHIP]; queue.bytes > 0 && l.canChangeMembership() {
 		entry := l.createChangeEntry(queue.popPayload())
 		entries, l.isChangePending = append(entries, entry), entry.GetType() == raftpb.EntryConfChangeV2 || decodeEntry(entry).isMembershipFence()
 	}

@@ -41,6 +41,8 @@ type Membership struct {
 	removedIDs []uint64
 	// initialMemberCount is 0 until a change has recorded it.
 	initialMemberCount uint64
+	// suspendedID is the voter that Raft treats as a learner, or 0. suspensionIndex is that of the entry that last changed it.
+	suspendedID, suspensionIndex uint64
 }
 
 // MembershipChange adds or replaces Member, or removes the member with its ID. It has no effect unless the
@@ -104,15 +106,18 @@ func (m Membership) isValid() bool {
 		}
 		previousID = member.ID
 	}
-	return len(m.GetVoters()) > 0
+	return len(m.getActiveVoters()) > 0 && (m.suspendedID == 0 || slices.Contains(m.GetVoters(), m.suspendedID))
 }
 
 func (m Membership) allowsChange(change MembershipChange) bool {
-	return change.Member.ID != 0 && change.Member.ID <= MaxReplicaID && len(m.WithChange(change).GetVoters()) > 0
+	return m.suspendedID == 0 && change.Member.ID != 0 && change.Member.ID <= MaxReplicaID && len(m.WithChange(change).GetVoters()) > 0
 }
 
 // applyEntry returns the membership after the entry at index.
 func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
+	if suspension := entry.payload.GetSuspension(); entry.changesMembership && suspension != nil {
+		return m.applySuspension(index, suspension)
+	}
 	if entry.changesMembership {
 		change := changeFromProto(entry.payload.GetMembershipChange())
 		if !m.allowsChange(change) {
@@ -130,7 +135,7 @@ func (m Membership) applyEntry(index uint64, entry decodedEntry) Membership {
 	if entry.isMembershipFence() {
 		m.Index = index
 	}
-	if tick := entry.payload.GetTick(); tick != nil && tick.GetConfigurationIndex() == m.Index {
+	if tick := entry.payload.GetTick(); tick != nil && tick.GetConfigurationIndex() == m.getLastChangeIndex() {
 		m.previousVoters = nil
 	}
 	return m
@@ -154,27 +159,42 @@ func (l *leadership) createChangeEntry(payload []byte) *raftpb.Entry {
 	if _, isCurrent := l.getFollowerProgress(change.Member.ID); !isCurrent && change.Member.ID != l.core.config.ID && slices.Contains(voters, change.Member.ID) {
 		return entry
 	}
-	confChange := change.toConfChange()
+	return createConfChangeEntry(payload)
+}
+
+func createConfChangeEntry(payload []byte) *raftpb.Entry {
+	confChange := decodeEntry(&raftpb.Entry{Data: payload}).toConfChange()
 	confChange.Context = payload
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: mustMarshal(confChange)}
 }
 
-func (c MembershipChange) toConfChange() *raftpb.ConfChangeV2 {
-	kind := raftpb.ConfChangeAddNode
-	if c.Remove {
+// toConfChange returns the effect on Raft of a membership change or a suspension.
+func (e decodedEntry) toConfChange() *raftpb.ConfChangeV2 {
+	change, kind := changeFromProto(e.payload.GetMembershipChange()), raftpb.ConfChangeAddNode
+	if suspension := e.payload.GetSuspension(); suspension != nil {
+		change.Member = Member{ID: suspension.GetReplicaId(), Learner: suspension.GetIsSuspended()}
+	}
+	if change.Remove {
 		kind = raftpb.ConfChangeRemoveNode
-	} else if c.Member.Learner {
+	} else if change.Member.Learner {
 		kind = raftpb.ConfChangeAddLearnerNode
 	}
-	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &c.Member.ID}}}
+	return &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &change.Member.ID}}}
 }
 
 func (m Membership) toConfState() *raftpb.ConfState {
-	return &raftpb.ConfState{Voters: m.GetVoters(), Learners: m.selectIDs(true), AutoLeave: new(false)}
+	learners := m.selectIDs(true)
+	if m.suspendedID != 0 {
+		learners = append(learners, m.suspendedID)
+	}
+	return &raftpb.ConfState{Voters: m.getActiveVoters(), Learners: learners, AutoLeave: new(false)}
 }
 
 func (m Membership) toProto() *pb.Membership {
-	encoded := &pb.Membership{Index: m.Index, PreviousVoters: m.previousVoters, RemovedIds: m.removedIDs, InitialMemberCount: m.initialMemberCount}
+	encoded := &pb.Membership{
+		Index: m.Index, PreviousVoters: m.previousVoters, RemovedIds: m.removedIDs, InitialMemberCount: m.initialMemberCount,
+		SuspendedId: m.suspendedID, SuspensionIndex: m.suspensionIndex,
+	}
 	for _, member := range m.Members {
 		encoded.Members = append(encoded.Members, member.toProto())
 	}
@@ -184,6 +204,7 @@ func (m Membership) toProto() *pb.Membership {
 func membershipFromProto(encoded *pb.Membership) Membership {
 	membership := Membership{
 		Index: encoded.GetIndex(), previousVoters: encoded.GetPreviousVoters(), removedIDs: encoded.GetRemovedIds(), initialMemberCount: encoded.GetInitialMemberCount(),
+		suspendedID: encoded.GetSuspendedId(), suspensionIndex: encoded.GetSuspensionIndex(),
 	}
 	for _, member := range encoded.GetMembers() {
 		membership.Members = append(membership.Members, memberFromProto(member))

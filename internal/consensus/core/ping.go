@@ -42,7 +42,7 @@ func (c *Core) handlePing(from uint64, ping *pb.Ping) {
 }
 
 func (c *Core) handlePingReply(from uint64, reply *pb.PingReply) {
-	round, voters := &c.pingRound, c.state.membership.GetVoters()
+	round, voters := &c.pingRound, c.state.membership.getActiveVoters()
 	if round.done == nil || reply.GetRoundId() != round.id || !slices.Contains(voters, from) || slices.Contains(round.responderIDs, from) {
 		return
 	}

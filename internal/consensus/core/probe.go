@@ -91,7 +91,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	}
 	memberships := c.listLiveMemberships()
 	for _, membership := range memberships {
-		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.GetVoters()})
+		reply.VoterSets = append(reply.VoterSets, &pb.VoterSet{Ids: membership.getActiveVoters()})
 		reply.Members = append(reply.Members, membership.toProto().GetMembers()...)
 	}
 	if previous := memberships[0].previousVoters; len(previous) > 0 {

@@ -68,5 +68,6 @@ func (q *quorum) createNoQuorumError() error {
 		return apierror.New(apierror.NoQuorum, "replica %d was removed from the cluster", q.core.config.ID)
 	}
 	duration := q.core.environment.Now() - q.getLastEvidenceTime()
-	return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v", q.core.config.ID, duration.Round(100*time.Millisecond))
+	return apierror.New(apierror.NoQuorum, "replica %d has had no leader with a quorum for %v%s",
+		q.core.config.ID, duration.Round(100*time.Millisecond), q.core.state.membership.describeSuspension())
 }

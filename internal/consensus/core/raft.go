@@ -2,6 +2,7 @@ package core
 
 import (
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -181,6 +182,8 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 		if readContext, _ := decodeReadContext(message); message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() == c.election.term {
 			c.leadership.readContext = max(c.leadership.readContext, readContext)
 		}
+	} else {
+		envelope.HeardIds = slices.DeleteFunc(c.listHeardVoters(), func(id uint64) bool { return id == message.GetTo() })
 	}
 	c.sendWithBacklog(message.GetTo(), lane, envelope)
 }

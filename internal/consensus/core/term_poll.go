@@ -66,7 +66,7 @@ func (r *reads) startPoll(roundID uint64) (hasStarted bool) {
 // choosePolledVoters returns one more than a majority, so that a poll does not wait for the slowest. They include
 // the leader and, if it votes, this replica.
 func (r *reads) choosePolledVoters() []uint64 {
-	voters := r.core.state.membership.GetVoters()
+	voters := r.core.state.membership.getActiveVoters()
 	chosen := []uint64{r.core.election.leaderID}
 	if r.core.config.ID != r.core.election.leaderID && slices.Contains(voters, r.core.config.ID) {
 		chosen = append(chosen, r.core.config.ID)
@@ -88,7 +88,7 @@ func (c *Core) handleTermRequest(from uint64, request *pb.TermRequest) {
 	status := c.node.BasicStatus()
 	reply := &pb.TermReply{RoundId: request.GetRoundId(), Term: status.GetTerm()}
 	if committed, _ := c.log.GetEntryID(c.log.CommitIndex); status.RaftState == raft.StateLeader && committed.Term == reply.GetTerm() {
-		reply.CommitIndex, reply.VoterIds = c.log.CommitIndex, c.state.membership.GetVoters()
+		reply.CommitIndex, reply.VoterIds = c.log.CommitIndex, c.state.membership.getActiveVoters()
 	}
 	c.sendMessage(from, lanes.Raft, &pb.Message{Body: &pb.Message_TermReply{TermReply: reply}})
 }

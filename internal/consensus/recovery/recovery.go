@@ -28,6 +28,8 @@
 // A replica whose log may have lost entries that no witness has must also allow for an old disk among them. Unless every voter has replied,
 // it needs one more witness, or enough that have finished their own recovery.
 //
+// The voters are those of Raft, which omit a suspended one; see core/suspension.go.
+//
 // A state that cannot apply the log is repaired before step 2. The log counts for other replicas meanwhile.
 //
 // A Procedure is deterministic, never blocks and belongs to the goroutine that owns the log.

@@ -26,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status, getSt
 	}
 	addGauge("bcr_raft_term", "Current Raft term.", func(status Status) uint64 { return status.Term })
 	addGauge("bcr_raft_leader_id", "Id of the known leader, or 0.", func(status Status) uint64 { return status.LeaderID })
+	addGauge("bcr_raft_suspended_id", "Id of the voter that counts in no quorum, or 0.", func(status Status) uint64 { return status.Membership.GetSuspendedID() })
 	addGauge("bcr_raft_commit_index", "Highest index known to be committed.", func(status Status) uint64 { return uint64(status.CommitIndex) })
 	addGauge("bcr_raft_applied_index", "Highest applied index.", func(status Status) uint64 { return uint64(status.AppliedIndex) })
 	addGauge("bcr_raft_log_bytes", "Memory occupied by the retained log.", func(status Status) uint64 { return status.LogBytes })

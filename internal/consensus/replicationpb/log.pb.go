@@ -332,6 +332,7 @@ type Payload struct {
 	//	*Payload_Tick
 	//	*Payload_MembershipChange
 	//	*Payload_Rejoin
+	//	*Payload_Suspension
 	Body isPayload_Body `protobuf_oneof:"body"`
 	// The version of the state machine's rules under which every replica applies the body.
 	RulesVersion uint32 `protobuf:"varint,6,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
@@ -428,6 +429,15 @@ func (x *Payload) GetRejoin() *Rejoin {
 	return nil
 }
 
+func (x *Payload) GetSuspension() *Suspension {
+	if x != nil {
+		if x, ok := x.Body.(*Payload_Suspension); ok {
+			return x.Suspension
+		}
+	}
+	return nil
+}
+
 func (x *Payload) GetRulesVersion() uint32 {
 	if x != nil {
 		return x.RulesVersion
@@ -462,6 +472,10 @@ type Payload_Rejoin struct {
 	Rejoin *Rejoin `protobuf:"bytes,7,opt,name=rejoin,proto3,oneof"`
 }
 
+type Payload_Suspension struct {
+	Suspension *Suspension `protobuf:"bytes,9,opt,name=suspension,proto3,oneof"`
+}
+
 func (*Payload_Command) isPayload_Body() {}
 
 func (*Payload_Tick) isPayload_Body() {}
@@ -470,6 +484,8 @@ func (*Payload_MembershipChange) isPayload_Body() {}
 
 func (*Payload_Rejoin) isPayload_Body() {}
 
+func (*Payload_Suspension) isPayload_Body() {}
+
 // Tick advances the challenge clock, and asks each replica for a HealthReport.
 type Tick struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -477,7 +493,7 @@ type Tick struct {
 	Sequence     uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	CreditMs     uint64 `protobuf:"varint,2,opt,name=credit_ms,json=creditMs,proto3" json:"credit_ms,omitempty"`
 	StartDelayMs uint64 `protobuf:"varint,3,opt,name=start_delay_ms,json=startDelayMs,proto3" json:"start_delay_ms,omitempty"`
-	// Index of the membership that the leader had applied.
+	// The greater of Membership.index and Membership.suspension_index that the leader had applied.
 	ConfigurationIndex uint64 `protobuf:"varint,4,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -649,6 +665,59 @@ func (*Rejoin) Descriptor() ([]byte, []int) {
 	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
+// Suspension takes one voter out of Raft's quorums, or returns it to them. The voter remains a member.
+type Suspension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	IsSuspended   bool                   `protobuf:"varint,2,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Suspension) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *Suspension) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -661,7 +730,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +742,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[8]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +755,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetId() uint64 {
@@ -729,13 +798,17 @@ type Membership struct {
 	RemovedIds []uint64 `protobuf:"varint,4,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
 	// The number of members before the first change under rules version 4, or 0 until that change.
 	InitialMemberCount uint64 `protobuf:"varint,5,opt,name=initial_member_count,json=initialMemberCount,proto3" json:"initial_member_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The voter that counts in no quorum of Raft, or 0.
+	SuspendedId uint64 `protobuf:"varint,6,opt,name=suspended_id,json=suspendedId,proto3" json:"suspended_id,omitempty"`
+	// Index of the last Suspension since the last change, or 0.
+	SuspensionIndex uint64 `protobuf:"varint,7,opt,name=suspension_index,json=suspensionIndex,proto3" json:"suspension_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +820,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[9]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +833,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -798,6 +871,20 @@ func (x *Membership) GetInitialMemberCount() uint64 {
 	return 0
 }
 
+func (x *Membership) GetSuspendedId() uint64 {
+	if x != nil {
+		return x.SuspendedId
+	}
+	return 0
+}
+
+func (x *Membership) GetSuspensionIndex() uint64 {
+	if x != nil {
+		return x.SuspensionIndex
+	}
+	return 0
+}
+
 // AppliedMetadata is stored by the state machine with its applied index.
 type AppliedMetadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -809,7 +896,7 @@ type AppliedMetadata struct {
 
 func (x *AppliedMetadata) Reset() {
 	*x = AppliedMetadata{}
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[10]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +908,7 @@ func (x *AppliedMetadata) String() string {
 func (*AppliedMetadata) ProtoMessage() {}
 
 func (x *AppliedMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[10]
+	mi := &file_bcr_internal_replication_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +921,7 @@ func (x *AppliedMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedMetadata.ProtoReflect.Descriptor instead.
 func (*AppliedMetadata) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_bcr_internal_replication_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppliedMetadata) GetTerm() uint64 {
@@ -883,7 +970,7 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12G\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2'.bcr.internal.replication.v1.MembershipR\n" +
-	"membership\"\x93\x03\n" +
+	"membership\"\xde\x03\n" +
 	"\aPayload\x12\x1b\n" +
 	"\torigin_id\x18\x01 \x01(\x04R\boriginId\x12\x1f\n" +
 	"\vproposal_id\x18\x02 \x01(\x06R\n" +
@@ -891,7 +978,10 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\acommand\x18\x03 \x01(\fH\x00R\acommand\x127\n" +
 	"\x04tick\x18\x04 \x01(\v2!.bcr.internal.replication.v1.TickH\x00R\x04tick\x12\\\n" +
 	"\x11membership_change\x18\x05 \x01(\v2-.bcr.internal.replication.v1.MembershipChangeH\x00R\x10membershipChange\x12=\n" +
-	"\x06rejoin\x18\a \x01(\v2#.bcr.internal.replication.v1.RejoinH\x00R\x06rejoin\x12#\n" +
+	"\x06rejoin\x18\a \x01(\v2#.bcr.internal.replication.v1.RejoinH\x00R\x06rejoin\x12I\n" +
+	"\n" +
+	"suspension\x18\t \x01(\v2'.bcr.internal.replication.v1.SuspensionH\x00R\n" +
+	"suspension\x12#\n" +
 	"\rrules_version\x18\x06 \x01(\rR\frulesVersion\x12+\n" +
 	"\x11fences_membership\x18\b \x01(\bR\x10fencesMembershipB\x06\n" +
 	"\x04body\"\x96\x01\n" +
@@ -905,13 +995,18 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x06member\x18\x02 \x01(\v2#.bcr.internal.replication.v1.MemberR\x06member\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x120\n" +
 	"\x14initial_member_count\x18\x04 \x01(\x04R\x12initialMemberCount\"\b\n" +
-	"\x06Rejoin\"t\n" +
+	"\x06Rejoin\"N\n" +
+	"\n" +
+	"Suspension\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12!\n" +
+	"\fis_suspended\x18\x02 \x01(\bR\visSuspended\"t\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
 	"\n" +
 	"client_url\x18\x03 \x01(\tR\tclientUrl\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xdd\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xab\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
@@ -919,7 +1014,9 @@ const file_bcr_internal_replication_v1_log_proto_rawDesc = "" +
 	"\x0fprevious_voters\x18\x03 \x03(\x04R\x0epreviousVoters\x12\x1f\n" +
 	"\vremoved_ids\x18\x04 \x03(\x04R\n" +
 	"removedIds\x120\n" +
-	"\x14initial_member_count\x18\x05 \x01(\x04R\x12initialMemberCount\"n\n" +
+	"\x14initial_member_count\x18\x05 \x01(\x04R\x12initialMemberCount\x12!\n" +
+	"\fsuspended_id\x18\x06 \x01(\x04R\vsuspendedId\x12)\n" +
+	"\x10suspension_index\x18\a \x01(\x04R\x0fsuspensionIndex\"n\n" +
 	"\x0fAppliedMetadata\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12G\n" +
 	"\n" +
@@ -938,7 +1035,7 @@ func file_bcr_internal_replication_v1_log_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_replication_v1_log_proto_rawDescData
 }
 
-var file_bcr_internal_replication_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_bcr_internal_replication_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_bcr_internal_replication_v1_log_proto_goTypes = []any{
 	(*EntryID)(nil),            // 0: bcr.internal.replication.v1.EntryID
 	(*Entry)(nil),              // 1: bcr.internal.replication.v1.Entry
@@ -948,26 +1045,28 @@ var file_bcr_internal_replication_v1_log_proto_goTypes = []any{
 	(*Tick)(nil),               // 5: bcr.internal.replication.v1.Tick
 	(*MembershipChange)(nil),   // 6: bcr.internal.replication.v1.MembershipChange
 	(*Rejoin)(nil),             // 7: bcr.internal.replication.v1.Rejoin
-	(*Member)(nil),             // 8: bcr.internal.replication.v1.Member
-	(*Membership)(nil),         // 9: bcr.internal.replication.v1.Membership
-	(*AppliedMetadata)(nil),    // 10: bcr.internal.replication.v1.AppliedMetadata
+	(*Suspension)(nil),         // 8: bcr.internal.replication.v1.Suspension
+	(*Member)(nil),             // 9: bcr.internal.replication.v1.Member
+	(*Membership)(nil),         // 10: bcr.internal.replication.v1.Membership
+	(*AppliedMetadata)(nil),    // 11: bcr.internal.replication.v1.AppliedMetadata
 }
 var file_bcr_internal_replication_v1_log_proto_depIdxs = []int32{
 	0,  // 0: bcr.internal.replication.v1.Record.base:type_name -> bcr.internal.replication.v1.EntryID
 	1,  // 1: bcr.internal.replication.v1.Record.entries:type_name -> bcr.internal.replication.v1.Entry
 	3,  // 2: bcr.internal.replication.v1.Record.membership:type_name -> bcr.internal.replication.v1.MembershipSnapshot
-	9,  // 3: bcr.internal.replication.v1.MembershipSnapshot.membership:type_name -> bcr.internal.replication.v1.Membership
+	10, // 3: bcr.internal.replication.v1.MembershipSnapshot.membership:type_name -> bcr.internal.replication.v1.Membership
 	5,  // 4: bcr.internal.replication.v1.Payload.tick:type_name -> bcr.internal.replication.v1.Tick
 	6,  // 5: bcr.internal.replication.v1.Payload.membership_change:type_name -> bcr.internal.replication.v1.MembershipChange
 	7,  // 6: bcr.internal.replication.v1.Payload.rejoin:type_name -> bcr.internal.replication.v1.Rejoin
-	8,  // 7: bcr.internal.replication.v1.MembershipChange.member:type_name -> bcr.internal.replication.v1.Member
-	8,  // 8: bcr.internal.replication.v1.Membership.members:type_name -> bcr.internal.replication.v1.Member
-	9,  // 9: bcr.internal.replication.v1.AppliedMetadata.membership:type_name -> bcr.internal.replication.v1.Membership
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 7: bcr.internal.replication.v1.Payload.suspension:type_name -> bcr.internal.replication.v1.Suspension
+	9,  // 8: bcr.internal.replication.v1.MembershipChange.member:type_name -> bcr.internal.replication.v1.Member
+	9,  // 9: bcr.internal.replication.v1.Membership.members:type_name -> bcr.internal.replication.v1.Member
+	10, // 10: bcr.internal.replication.v1.AppliedMetadata.membership:type_name -> bcr.internal.replication.v1.Membership
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_replication_v1_log_proto_init() }
@@ -980,6 +1079,7 @@ func file_bcr_internal_replication_v1_log_proto_init() {
 		(*Payload_Tick)(nil),
 		(*Payload_MembershipChange)(nil),
 		(*Payload_Rejoin)(nil),
+		(*Payload_Suspension)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -987,7 +1087,7 @@ func file_bcr_internal_replication_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_replication_v1_log_proto_rawDesc), len(file_bcr_internal_replication_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,8 +169,10 @@ type Message struct {
 	SentAtMs uint64 `protobuf:"varint,21,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	// The last sent_at_ms that the leader got from the receiver. It accompanies a leader's raft.
 	EchoedSentAtMs uint64 `protobuf:"varint,22,opt,name=echoed_sent_at_ms,json=echoedSentAtMs,proto3" json:"echoed_sent_at_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The other voters that the sender has heard within the election timeout. It accompanies a follower's raft.
+	HeardIds      []uint64 `protobuf:"varint,25,rep,packed,name=heard_ids,json=heardIds,proto3" json:"heard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -403,6 +405,13 @@ func (x *Message) GetEchoedSentAtMs() uint64 {
 		return x.EchoedSentAtMs
 	}
 	return 0
+}
+
+func (x *Message) GetHeardIds() []uint64 {
+	if x != nil {
+		return x.HeardIds
+	}
+	return nil
 }
 
 type isMessage_Body interface {
@@ -1806,7 +1815,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xb1\v\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xce\v\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1840,7 +1849,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\fcommit_index\x18\x14 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\n" +
 	"sent_at_ms\x18\x15 \x01(\x04R\bsentAtMs\x12)\n" +
-	"\x11echoed_sent_at_ms\x18\x16 \x01(\x04R\x0eechoedSentAtMsB\x06\n" +
+	"\x11echoed_sent_at_ms\x18\x16 \x01(\x04R\x0eechoedSentAtMs\x12\x1b\n" +
+	"\theard_ids\x18\x19 \x03(\x04R\bheardIdsB\x06\n" +
 	"\x04bodyJ\x04\b\x13\x10\x14\"\x92\x01\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +

@@ -131,6 +131,32 @@ func TestWipedHolderIsReadyOnlyOnceItsPackIsOnAMajorityAgain(t *testing.T) {
 	}
 }
 
+// runRebuildInBareMajority empties the disk of a replica whose newest packs are only on the rest of a bare majority.
+func runRebuildInBareMajority(t *testing.T, seed uint64, bug plantedBug) *packFaults {
+	f := startPackCluster(t, seed, bug)
+	f.packs.maxGatewayPause = 0
+	_, followers := f.getRoles()
+	for _, absent := range followers[len(f.hosts)/2:] {
+		absent.cutPower()
+	}
+	f.runFor(5 * time.Second)
+	f.isLoaded = false
+	rebuilt := followers[0]
+	f.packs.rebuilding = append(f.packs.rebuilding, rebuilt)
+	rebuilt.restartWithDisk(newDisk())
+	f.waitUntilReady(rebuilt)
+	f.checkPacks()
+	return f
+}
+
+func TestRebuiltReplicaOfABareMajorityIsReadyOnlyWithItsPacks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		require.NotEmpty(t, runRebuildInBareMajority(t, seed, "").packs.sealed)
+	}
+	require.NotEmpty(t, runRebuildInBareMajority(t, 1, readinessBesideAMinority).packs.violation)
+}
+
 func TestSeedDeterminesThePacks(t *testing.T) {
 	first, second := runPackFaults(t, 3, ""), runPackFaults(t, 3, "")
 	require.Equal(t, first.history, second.history)

@@ -47,6 +47,7 @@ func TestRandomFaults(t *testing.T) {
 			t.Run(fmt.Sprint("seed ", seed, " with term polls"), func(t *testing.T) { runRandomFaults(t, seed, enableTermPolls) })
 			t.Run(fmt.Sprint("seed ", seed, " with slow leaders"), func(t *testing.T) { runRandomFaults(t, seed, scheduleSlowLeaders) })
 			t.Run(fmt.Sprint("seed ", seed, " with a silent host"), func(t *testing.T) { runRandomFaults(t, seed, scheduleSilentHost) })
+			t.Run(fmt.Sprint("seed ", seed, " with bare majorities"), func(t *testing.T) { runRandomFaults(t, seed, scheduleBareMajorities) })
 			t.Run(fmt.Sprint("seed ", seed, " without log retention"), func(t *testing.T) {
 				unretainedSnapshotCount.Add(int64(runRandomFaults(t, seed, disableLogRetention).snapshotCount))
 			})
