@@ -21,6 +21,7 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	if probe.GetFenceTerm() != 0 {
 		c.startup.fencedAt[from] = now
 	}
+	c.candidates.handleProbe(from, probe.GetRunId())
 	c.startup.excludeCandidates(probe.GetVoteExclusions())
 	if c.node == nil {
 		c.log.RaiseTerm(probe.GetFenceTerm(), c.config.ID)
@@ -68,6 +69,7 @@ func (c *Core) describeLog() *pb.ProbeReply {
 	reply := &pb.ProbeReply{
 		Complete:          c.log.Complete && c.log.Epoch != 0,
 		Term:              c.log.Term,
+		RunId:             c.runID,
 		Epoch:             c.log.Epoch,
 		TailUncertain:     c.log.TailUncertain,
 		StateUnusable:     !c.state.isUsable || c.state.err != nil,

@@ -93,10 +93,11 @@ func (c *Core) handleRaftMessage(from uint64, envelope *pb.Message) {
 			return
 		}
 	case raftpb.MsgVote:
-		if c.startup.isExcluded(from, message.GetTerm()) { // Its pre-vote still passes, so that it can reach a later term.
+		if c.startup.isExcluded(from, message.GetTerm()) || !c.candidates.isEligible(from, message.GetTerm()) { // Its pre-vote still passes, so that it can reach a later term.
 			return
 		}
 	case raftpb.MsgPreVote:
+		c.candidates.requestTerm(from)
 		c.preparePreVote(message)
 	case raftpb.MsgPreVoteResp:
 		if !c.isPreVoteResponseUsable(message) {

@@ -18,6 +18,11 @@
 // while still in T, to give those no vote in T+1. The promise is not stored. A voter that restarts either fences, which ends T, or
 // adopts the promises of the leader, whose process has run throughout T.
 //
+// Those bounds on the term of a forgotten vote assume that no other replica has forgotten a pre-vote. core/candidates.go covers that case.
+//
+// While this disk is empty or damaged, a witness may lose its own after its reply, and return to the old term through voters that are not
+// fenced yet. Step 3 is then repeated until enough witnesses have replied twice from one run, so that all held F at the same time.
+//
 // A log whose last record was unreadable may have lost an acknowledged entry, so it counts in steps 1 and 3 only if every
 // voter has replied. The floor then covers each entry of which a copy is left.
 //
@@ -113,9 +118,9 @@ const (
 
 // Procedure is one run of the recovery protocol.
 type Procedure struct {
-	id   uint64
-	log  *raftlog.Log
-	host Host
+	id, runID uint64
+	log       *raftlog.Log
+	host      Host
 	// addresses holds every replica that a log has named. If two logs disagree, newestLog decides.
 	addresses map[uint64]string
 	newestLog *pb.ProbeReply
@@ -153,6 +158,8 @@ type attempt struct {
 	probed, fenced replies
 	fenceTerm      uint64
 	exclusions     map[uint64]uint64
+	// earlierFenced holds each replica's last reply to an earlier round of the fence.
+	earlierFenced replies
 	// leaderTerm replaces fenceTerm if the fence is skipped.
 	leaderTerm uint64
 	// unanimityDeadline is 0 until enough voters have replied for a fence. During an exclusion it is the deadline of the leader's reply.
@@ -178,7 +185,7 @@ func Start(id uint64, log *raftlog.Log, host Host) *Procedure {
 		suffix: log.TakeSuffix(),
 	}
 	own := host.DescribeLog()
-	procedure.epoch = own.GetEpoch()
+	procedure.runID, procedure.epoch = own.GetRunId(), own.GetEpoch()
 	procedure.learnMembers(own)
 	procedure.startAttempt()
 	return procedure
@@ -275,7 +282,7 @@ func (p *Procedure) checkEpoch(from uint64, reply *pb.ProbeReply) bool {
 }
 
 func (p *Procedure) startAttempt() {
-	p.attempt = attempt{description: "probing the other voters", nonce: p.host.CreateID(), probed: replies{}, fenced: replies{}}
+	p.attempt = attempt{description: "probing the other voters", nonce: p.host.CreateID(), probed: replies{}, fenced: replies{}, earlierFenced: replies{}}
 }
 
 func (p *Procedure) learnMembers(reply *pb.ProbeReply) {
@@ -303,7 +310,7 @@ func (p *Procedure) sendProbes() {
 }
 
 func (p *Procedure) createProbe() *pb.Probe {
-	return &pb.Probe{Nonce: p.nonce, FenceTerm: p.fenceTerm, VoteExclusions: p.exclusions}
+	return &pb.Probe{RunId: p.runID, Nonce: p.nonce, FenceTerm: p.fenceTerm, VoteExclusions: p.exclusions}
 }
 
 func (p *Procedure) advancePhase() {
@@ -388,6 +395,12 @@ func (p *Procedure) evaluateFence() {
 	}
 	if p.exclusions != nil {
 		p.evaluateExclusion()
+		return
+	}
+	if (!p.log.Complete || p.log.TailUncertain) && !p.checkCoverage(p.fenced.selectSameRuns(p.earlierFenced), newest) {
+		maps.Copy(p.earlierFenced, p.fenced)
+		p.nonce, p.fenced = p.host.CreateID(), replies{}
+		p.sendProbes()
 		return
 	}
 	holder := witnesses.findFloorHolder()

@@ -34,6 +34,13 @@ func (r replies) selectComplete() replies {
 // selectCertain leaves out the logs that may have lost their last entries.
 func (r replies) selectCertain() replies { return r.excludeReplies((*pb.ProbeReply).GetTailUncertain) }
 
+// selectSameRuns returns the replies whose senders have not restarted since their replies in earlier.
+func (r replies) selectSameRuns(earlier replies) replies {
+	remaining := maps.Clone(r)
+	maps.DeleteFunc(remaining, func(id uint64, reply *pb.ProbeReply) bool { return reply.GetRunId() != earlier[id].GetRunId() })
+	return remaining
+}
+
 func (r replies) excludeReplies(isExcluded func(*pb.ProbeReply) bool) replies {
 	remaining := maps.Clone(r)
 	maps.DeleteFunc(remaining, func(_ uint64, reply *pb.ProbeReply) bool { return isExcluded(reply) })

@@ -917,8 +917,10 @@ type Probe struct {
 	FenceTerm uint64 `protobuf:"varint,2,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	// The receiver will not vote for the replica with each key, in any term up to its value.
 	VoteExclusions map[uint64]uint64 `protobuf:"bytes,3,rep,name=vote_exclusions,json=voteExclusions,proto3" json:"vote_exclusions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ProbeReply.run_id of a sender that is recovering, or 0.
+	RunId         uint64 `protobuf:"fixed64,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -972,6 +974,13 @@ func (x *Probe) GetVoteExclusions() map[uint64]uint64 {
 	return nil
 }
 
+func (x *Probe) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Probe *Probe                 `protobuf:"bytes,1,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -1010,8 +1019,10 @@ type ProbeReply struct {
 	RefillTail *EntryID `protobuf:"bytes,20,opt,name=refill_tail,json=refillTail,proto3" json:"refill_tail,omitempty"`
 	// Every Probe.vote_exclusions that the sender has received or adopted since it started.
 	VoteExclusions map[uint64]uint64 `protobuf:"bytes,21,rep,name=vote_exclusions,json=voteExclusions,proto3" json:"vote_exclusions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Differs between any two runs of the sender.
+	RunId         uint64 `protobuf:"fixed64,22,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -1189,6 +1200,13 @@ func (x *ProbeReply) GetVoteExclusions() map[uint64]uint64 {
 		return x.VoteExclusions
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 type VoterSet struct {
@@ -1876,15 +1894,16 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\"G\n" +
 	"\fHealthReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
-	"\rtick_sequence\x18\x02 \x01(\x04R\ftickSequence\"\xe0\x01\n" +
+	"\rtick_sequence\x18\x02 \x01(\x04R\ftickSequence\"\xf7\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"fence_term\x18\x02 \x01(\x04R\tfenceTerm\x12_\n" +
-	"\x0fvote_exclusions\x18\x03 \x03(\v26.bcr.internal.replication.v1.Probe.VoteExclusionsEntryR\x0evoteExclusions\x1aA\n" +
+	"\x0fvote_exclusions\x18\x03 \x03(\v26.bcr.internal.replication.v1.Probe.VoteExclusionsEntryR\x0evoteExclusions\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\x06R\x05runId\x1aA\n" +
 	"\x13VoteExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\b\n" +
 	"\n" +
 	"ProbeReply\x128\n" +
 	"\x05probe\x18\x01 \x01(\v2\".bcr.internal.replication.v1.ProbeR\x05probe\x12\x1a\n" +
@@ -1913,7 +1932,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\x13suffix_commit_index\x18\x13 \x01(\x04R\x11suffixCommitIndex\x12E\n" +
 	"\vrefill_tail\x18\x14 \x01(\v2$.bcr.internal.replication.v1.EntryIDR\n" +
 	"refillTail\x12d\n" +
-	"\x0fvote_exclusions\x18\x15 \x03(\v2;.bcr.internal.replication.v1.ProbeReply.VoteExclusionsEntryR\x0evoteExclusions\x1aA\n" +
+	"\x0fvote_exclusions\x18\x15 \x03(\v2;.bcr.internal.replication.v1.ProbeReply.VoteExclusionsEntryR\x0evoteExclusions\x12\x15\n" +
+	"\x06run_id\x18\x16 \x01(\x06R\x05runId\x1aA\n" +
 	"\x13VoteExclusionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1c\n" +

@@ -5,6 +5,7 @@
 // and empty disks. An append, an acknowledgement, a vote, a fence and an exclusion can take any time or be lost, and can arrive after
 // its sender's restart. The first probe of a recovery is one step. A replica that is down or partitioned takes no step. A leader
 // may suspend any voter at any time, so no result depends on a timeout. Damaged records, snapshots, reads and the operator's changes are not modeled.
+// Nor is core/candidates.go, which only withholds votes, so two campaigns with two restarts can show a violation that the product prevents.
 //
 // The default bounds take seconds. For larger ones, which journal/suspension.md lists:
 //

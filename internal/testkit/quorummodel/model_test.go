@@ -24,7 +24,9 @@ func TestBoundedHistoriesAreSafe(t *testing.T) {
 	e := &search{model: bounds}
 	require.NoError(t, e.run(t.Context(), initial, *slotCount))
 	t.Logf("%d states", e.stateCount.Load())
-	require.NotZero(t, e.witnessCounts.Load()&(1<<(*replicaCount/2)), "no replica recovered beside a bare majority")
+	if *isSuspended || *entryCount >= 2 { // A suspension takes two entries.
+		require.NotZero(t, e.witnessCounts.Load()&(1<<(*replicaCount/2)), "no replica recovered beside a bare majority")
+	}
 }
 
 func TestSearchFindsPlantedBugs(t *testing.T) {

@@ -14,6 +14,7 @@ func (m *model) listRestarts(s *state, id uint8, yield yieldFunc) {
 		restarted := &next.replicas[id]
 		restarted.last, restarted.term, restarted.hasVoted, restarted.promises = last, term, false, 0
 		restarted.recoveries.add(s.recoveryCount)
+		next.repeatFences(id)
 		next.recoveries[s.recoveryCount].disk = disk
 		next.recoveryCount++
 		m.probeWitnesses(&next, id, func(probed state) { yield(probed, step{id, description, last}) })
@@ -33,6 +34,18 @@ func (m *model) listRestarts(s *state, id uint8, yield yieldFunc) {
 	for last := range s.entryCount + 1 {
 		if diskCounts[diskOld]+diskCounts[diskEmpty] == 0 && s.compareEntries(last, own.last) <= 0 {
 			restart(diskOld, last, s.entries[last].term, "restarts with an old disk, which ends with entry")
+		}
+	}
+}
+
+// repeatFences discards the replies to each fence of an empty disk that restartedID has answered. Their second round would show its new run.
+func (s *state) repeatFences(restartedID uint8) {
+	for number := range s.recoveryCount {
+		if r := &s.recoveries[number]; r.phase == phaseFencing && r.disk == diskEmpty && s.replicas[restartedID].fencedBy.contains(number) {
+			r.floor = log{}
+			for id := range s.replicaCount {
+				s.replicas[id].fencedBy &^= 1 << number
+			}
 		}
 	}
 }

@@ -106,5 +106,8 @@ func TestKnownIssueDamagedStatesDoNotRepairEachOther(t *testing.T) {
 	c.requireWrite(c.hosts[0])
 	require.NoError(t, c.hosts[1].readBody(1))
 	require.Equal(t, 5, c.scanStates())
-	c.runFor(5 * time.Second) // The replicas reopen their failed stores, which the cleanup cannot close.
+	for _, damaged := range c.hosts { // The cleanup cannot close a failed store.
+		require.ErrorContains(t, damaged.process.store.Close(), "database files are corrupt")
+		damaged.process = nil
+	}
 }
