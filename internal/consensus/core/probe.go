@@ -18,6 +18,9 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 		return
 	}
 	now := c.environment.Now()
+	if probe.GetRunId() == 0 && c.leadership == nil { // The sender runs Raft without a quorum; see countSpareVoters.
+		c.quorum.heardAt[from] = now
+	}
 	if probe.GetFenceTerm() != 0 {
 		c.startup.fencedAt[from] = now
 	}

@@ -20,7 +20,7 @@ type quorum struct {
 	committedBytes decayingSum
 	// contactAt is the last time that a leader is known to have committed entries and heard this replica.
 	contactAt time.Duration
-	// heardAt holds the time of each peer's last Raft message.
+	// heardAt holds the time of each peer's last Raft message or, on a follower, of its last probe outside recovery.
 	heardAt map[uint64]time.Duration
 	// peerSentAtMs holds Message.SentAtMs of each peer's last Raft message.
 	peerSentAtMs map[uint64]uint64

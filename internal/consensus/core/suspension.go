@@ -70,7 +70,7 @@ func (m Membership) describeSuspension() string {
 	return fmt.Sprintf("; replica %d is suspended, so a quorum is %d of the replicas %v", m.suspendedID, len(voters)/2+1, voters)
 }
 
-// listHeardVoters returns the other voters whose Raft messages have arrived within the election timeout.
+// listHeardVoters returns the other voters whose Raft messages or probes have arrived within the election timeout.
 func (c *Core) listHeardVoters() []uint64 {
 	now := c.environment.Now()
 	return slices.DeleteFunc(c.state.membership.GetVoters(), func(id uint64) bool {
@@ -81,7 +81,8 @@ func (c *Core) listHeardVoters() []uint64 {
 
 // countSpareVoters returns the number of responsive voters beyond a majority. It is negative without a majority.
 //
-// A voter that only a follower hears, by its pre-votes, is responsive too. It may be needed to elect that follower.
+// A voter that only a follower hears is responsive too, because it may be needed to elect that follower. It sends pre-votes or, if it
+// still hears the leader, the probes of senders.probeMembers.
 func (l *leadership) countSpareVoters() int {
 	heardIDs := l.core.listHeardVoters()
 	responsiveIDs := append([]uint64{l.core.config.ID}, heardIDs...)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 )
@@ -14,10 +15,16 @@ func (p *Procedure) skipFence(leaderID uint64) {
 		p.joinLeader(leaderID, p.probed[leaderID])
 		return
 	}
-	if p.unanimityDeadline = cmp.Or(p.unanimityDeadline, p.host.Now()+unanimityTimeout); p.host.Now() >= p.unanimityDeadline {
+	p.unanimityDeadline = cmp.Or(p.unanimityDeadline, p.host.Now()+unanimityTimeout)
+	// During a suspension the rest has long been silent, and the leader commits nothing until this replica joins.
+	if p.host.Now() >= p.unanimityDeadline || hasSuspendedVoter(p.probed[leaderID]) {
 		p.phase, p.exclusions, p.unanimityDeadline = phaseFencing, exclusions, 0
 		p.sendProbes()
 	}
+}
+
+func hasSuspendedVoter(log *pb.ProbeReply) bool {
+	return slices.ContainsFunc(log.GetMembers(), func(member *pb.Member) bool { return !member.GetLearner() && !isVoter(log, member.GetId()) })
 }
 
 // listRequiredExclusions returns the voters that may be candidates in the term after that of leader.

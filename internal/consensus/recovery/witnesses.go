@@ -9,8 +9,10 @@ import (
 )
 
 // IsParticipant reports whether a leader may count on replica id, according to log.
-func IsParticipant(log *pb.ProbeReply, id uint64) bool {
-	return isMember(log, id) || slices.ContainsFunc(log.GetVoterSets(), func(voters *pb.VoterSet) bool { return slices.Contains(voters.GetIds(), id) })
+func IsParticipant(log *pb.ProbeReply, id uint64) bool { return isMember(log, id) || isVoter(log, id) }
+
+func isVoter(log *pb.ProbeReply, id uint64) bool {
+	return slices.ContainsFunc(log.GetVoterSets(), func(voters *pb.VoterSet) bool { return slices.Contains(voters.GetIds(), id) })
 }
 
 func isMember(log *pb.ProbeReply, id uint64) bool {

@@ -119,6 +119,22 @@ func TestVotersThatReachOnlyTheFollowersStayInTheQuorums(t *testing.T) {
 	}
 }
 
+// With a suspension, the healthy follower would need the vote of the deposed leader, whose log can be longer.
+func TestVotersThatTheLeaderCannotHearStayInTheQuorums(t *testing.T) {
+	runOnEachSeed(t, 5, []string{"LAN"}, func(t *testing.T, c *cluster) {
+		leader, followers := c.getRoles()
+		for _, unheard := range followers[2:] {
+			c.blocked[direction{from: unheard.id, to: leader.id}] = true
+		}
+		c.runFor(2 * time.Second)
+		require.False(t, c.runUntil(3*time.Second, func() bool { return leader.getSuspendedID() != 0 }))
+
+		leader.sendDelay, followers[0].diskStalledUntil = 40*time.Millisecond, c.now+time.Minute
+		longest, _ := c.measureWriteGap(followers[1], 2*time.Second)
+		require.Less(t, longest, 2*time.Second)
+	})
+}
+
 func TestLongestSilentVoterIsSuspended(t *testing.T) {
 	for _, positions := range [][2]int{{0, 1}, {1, 0}} {
 		c := startCluster(t, 5)
@@ -222,6 +238,34 @@ func TestDiskFromASuspensionNeedsThreeWitnessesAfterItsEnd(t *testing.T) {
 	c.requireWrite(leader)
 	require.NotZero(t, followers[0].getSuspendedID())
 	c.requireRecoveryToWait(leader, oldDisk, absent)
+}
+
+func TestDiskFromAnEarlierSuspensionCountsNoVoterThatIsSuspendedNow(t *testing.T) {
+	c, leader, followers, absent := startSuspendedCluster(t)
+	target, oldDisk := followers[0], followers[0].disk.copySynced()
+	c.healNetwork()
+	c.waitUntil("the suspension ends", func() bool { return leader.getSuspendedID() == 0 })
+	c.waitUntilReady(absent...)
+	c.partitionNetwork(followers[1], absent[1])
+	c.waitForSuspension(leader)
+	c.runFor(500 * time.Millisecond)
+	c.requireWrite(leader)
+	c.requireRecoveryToWait(target, oldDisk, []*host{leader, absent[0]})
+}
+
+func TestTwoEmptyDisksDuringASuspensionNeedBothOtherVoters(t *testing.T) {
+	c, leader, followers, absent := startSuspendedCluster(t)
+	index := c.requireWrite(leader)
+	c.healNetwork()
+	c.partitionNetwork(leader)
+	for _, wiped := range followers {
+		wiped.restartWithDisk(newDisk())
+	}
+	require.False(t, c.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(followers, (*host).hasStartedRaft) }))
+	c.healNetwork()
+	c.partitionNetwork(absent[0])
+	c.waitUntilReady(followers...)
+	require.Greater(t, c.requireWrite(followers[0]), index)
 }
 
 func TestRestartNeedsThreeWitnessesUntilATickFollowsTheSuspension(t *testing.T) {
