@@ -37,7 +37,7 @@ The same holds for two of three. Two things limit it:
 No restore is ever needed for it. Two intact disks among the four are enough to rebuild the others.
 
 The first version asked only whom the *leader* heard. It passed the simulation, but one run of `bare-majority-stalled-disk` had a write gap of 16 s instead of 0.7 s. The leader had suspended a voter that reached every follower.
-After the stall, the healthy follower needed the deposed leader's vote. We infer that the leader's log was one append longer, so that neither could win. Followers now report the voters whose pre-votes they hear, and those count as responsive.
+After the stall, the healthy follower needed the deposed leader's vote. The leader's log was longer, so neither could win, as the review below reproduced. Followers now report the voters that they hear, and those count as responsive.
 
 The delay of three election timeouts is a judgment. A longer one leaves restarts unprotected for longer, and a shorter one suspends during brief partitions.
 
@@ -55,7 +55,7 @@ The delay of three election timeouts is a judgment. A longer one leaves restarts
 | 3 | Normal | 3 | 2 | 1 | 7,464,696 |
 | 3 | Normal | 3 | 1 | 2 | 15,390,603 |
 
-Five replicas with two restarts did not finish in the six minutes that they got, so only the simulation covers that.
+Five replicas with two restarts did not finish in the six minutes that they got. The review found [two bugs](bug-second-lost-disk-undoes-a-recovery.md) there, neither of them in the suspension.
 
 The search finds each of five planted bugs within a second: two witnesses without a suspension, the configuration of the own disk, no previous voters, no uncommitted voters, and no vote exclusion.
 The last is harmless during a suspension, because two majorities of four share two voters.
@@ -89,7 +89,7 @@ The second had no directed test at first, and the sixth survived everything unti
 Without a planted bug, 1,500 seeds of that test passed, 300 of each other random test of the log, and 100 of the packs'. Those runs and the figures below predate the followers' reports, which change only when a
 suspension is proposed. With the reports, 500 further seeds passed, `bare-majority-restarts` had a gap of 901 ms, and `bare-majority-stalled-disk` of 632, 615 and 600 ms.
 
-The packs' planted bug "ready once a minority has its packs" depended on one of ten random seeds, which the new entries shifted. It now has a scenario of its own.
+The packs' planted bug "ready once a minority has its packs" depended on one of ten random seeds, which the new entries shifted. Two directed scenarios now catch it.
 
 ## Results
 
@@ -102,7 +102,7 @@ In the simulation, with 30 seeds each, a random minority loses power, and then e
 | 5, zones 80 ms apart | 1,541; 1,697 | 849; 1,523 | 882; 1,812 | 864; 1,542 | 685; 886 |
 | 7, zones 80 ms apart | 1,527; 1,704 | 788; 1,524 | 791; 1,591 | 848; 1,460 | 771; 856 |
 
-Most of the gap in one zone is the 300 ms before the exclusion of the other absent voter.
+Most of the gap in one zone was the 300 ms before the exclusion of the other absent voter, which the review removed.
 
 On processes, with four cores of a machine at a load average of 60 to 100, and three runs each:
 
@@ -114,3 +114,58 @@ On processes, with four cores of a machine at a load average of 60 to 100, and t
 | The same: new terms | 0 | 0 |
 
 So the return of the absent replicas costs nothing measurable. The harness replaces a disk only in a ready cluster, so old and empty disks beside two absent replicas ran only in the simulation.
+
+## Independent review
+
+A model that had not written the change derived the argument again, and found no history in which a suspension loses an entry. Two majorities of four share two voters, so one forgotten promise costs nothing.
+
+| Case | Why it holds | Checked by |
+|---|---|---|
+| A disk from an earlier suspension, of another voter | A witness has its end, and three witnesses intersect every majority of five | `TestDiskFromAnEarlierSuspensionCountsNoVoterThatIsSuspendedNow` |
+| Two empty disks among the four | Both need the other two, and the suspended voter does not count | `TestTwoEmptyDisksDuringASuspensionNeedBothOtherVoters` |
+| A candidate that still counts five | It lacks the tick, which three voters have | The model |
+| Reads, term polls and packs | Every quorum is a majority of five, and two witnesses still see each term that had a leader | The simulation |
+| A restore from a backup or the archive | A new epoch drops the stored membership | Reading only |
+| A replica of the last release | Its rules version differs, so it never connects | Reading only |
+| Torn logs | The rules apply to the four. "Every voter" omits the suspended one, whose copy matters only if three others are lost or damaged. | Reading only |
+
+The model matches the code in its voter sets, witness counts and the time at which a configuration applies. It takes the first probe at the restart, when the terms are lowest, which a second restart makes untrue.
+So two restarts during a suspension rest on the simulation and the argument.
+
+**The stall of 16 s.** In the simulation, the leader hears only two followers, its messages take 40 ms, and one of those followers' disks hangs. In every stall, a voter was suspended and the deposed leader had the longer log.
+The followers' reports did not cover voters that still hear the leader, because those send no pre-votes. Their probes now count too, and end such a suspension within 2 s of the cut.
+
+| Stalls of over 4 s in 40 seeds | No suspensions | First version | With reports of pre-votes | And of probes |
+|---|---|---|---|---|
+| Two links of the leader are cut | 0 | 10 | 0 | 0 |
+| They are cut only toward the leader | 0 | 13 | 13 | 0 |
+
+**The wait for silent voters.** One seed of `TestBareMajoritySurvivesARestartWithAnyDisk` reached 2.03 s after the two bug fixes had shifted it. The leader had stepped down during the 300 ms, and the votes then split.
+A restart during a suspension no longer waits. Write gaps of 90 restarts with the same, old and empty disks, as the median and the maximum in ms:
+
+| Voters | One zone, before | After | Zones 80 ms apart, before | After |
+|---|---|---|---|---|
+| 5 | 349; 413 | 77; 374 | 800; 1,593 | 737; 1,028 |
+| 7 | 365; 408 | 72; 340 | 779; 1,603 | 443; 1,000 |
+
+**Availability.** Seeds of 100 that commit after the last event, without and with suspensions, before the review's changes:
+
+| Faults | Three voters | Five voters |
+|---|---|---|
+| 30% of the links are cut, then one replica crashes | 64; 64 | 98; 98 |
+| The same, with each direction by itself | 43; 41 | 73; 73 |
+| A majority crashes in turn, and a random one of them returns | 0; 63 | 0; 69 |
+| A majority is partitioned in turn, and a random one of them returns | 100; 63 | 100; 69 |
+
+So a real loss remains. After partitions or pauses, the suspended voter alone ends no outage, and neither do both absent voters if two others have failed meanwhile. A partition that jumps to another minority within
+one commit is the same case. `bcr cluster vouch` does not help there, but any further replica does, even with an empty disk. We keep it as the default, because each of those cases needs a majority out at once or such a jump, whereas
+a restart during a long outage is routine, and its only remedy was a vouch, which can lose writes.
+
+**On processes.** No run had a violation. Each figure is the longest write gap in ms of one run, on four cores at a load average of 60 to 220. The long gaps of the first two are faults of a majority.
+
+| Workload | `faults` | `quorum-loss` | `zone-loss` | `host-faults` | `bare-majority-restarts` | `bare-majority-stalled-disk` |
+|---|---|---|---|---|---|---|
+| Before the review's changes | 4,145 | 6,002 | 1,054 | 509 | 1,027 | 630 |
+| After | 4,148 | 5,837 | 983 | | 1,478 | 615 |
+
+After those changes, 300 new seeds of `TestRandomFaultsAroundSuspensions` and 150 of each variant of `TestRandomFaults` passed.

@@ -1,0 +1,45 @@
+# A second lost disk undoes a recovery (fixed)
+
+The review of the [suspension](suspension.md) found both histories by asking what each step of recovery assumes about its witnesses. Both were shown with five voters and no suspension, in rules that predate it.
+Each needs two lost disks and precisely delayed messages. The random simulation had found neither.
+
+## A forgotten fence
+
+1. Leader L has an entry that only R has acknowledged. R loses its disk, and probes the other three, A, B and C.
+2. A replies to R's fence, loses its disk, and rejoins L's term through L, B and C, which the fence has not reached.
+3. L commits the entry with A and with R's old acknowledgement.
+4. The fence reaches B and C. R counts A's old reply, and R, B and C elect a leader without the entry.
+
+The model found the same history in 28 s, with five replicas, one entry, one campaign and two restarts. In the simulation it replaced an acknowledged write in three seeds of three.
+
+| Option | Result |
+|---|---|
+| Replies expire before an empty replica can rejoin | Not built. Safety would rest on a timeout. |
+| L forgets R's acknowledgements | Not built. One may still be in transit. |
+| Repeat the fence until enough witnesses have replied twice from one run (chosen) | One more round trip, only for an empty or damaged log that finds no leader |
+
+All those witnesses then held the fence at one moment, so every later recovery sees it. An intact log needs no second round: it has forgotten nothing, or is the one old disk that the trust model allows.
+With that rule, the model's search ends without a violation after 94,700,370 states.
+
+**Test.** `TestReplyToAFenceDoesNotOutlastTheDiskOfItsWitness`.
+
+## A forgotten pre-vote
+
+A fence or an exclusion covers votes up to one term above the witnesses' term T, because a majority reaches the term before a campaign in its pre-vote. That majority need not exist at one moment.
+
+1. Candidate D is in T+1 after a failed campaign. A grants its pre-vote for T+2, loses its disk, and rejoins T.
+2. R grants the pre-vote, votes for D in T+2, loses its disk, and rejoins T. It excludes D only from T+1.
+3. R acknowledges an entry, which commits without voter B. B then gets D's request, and D leads without the entry.
+
+The simulation elected D in three seeds of three, with D paused during both recoveries.
+
+| Option | Result |
+|---|---|
+| Each rejoin excludes one more term | Not built. A crash loop would bar a voter from hundreds of terms, and a partial fence defeats it. |
+| A campaign expires | Not built. A suspended machine's clock stops. |
+| Count only the votes of those who granted the pre-vote | Not built. It changes how Raft counts, and fails more elections. |
+| After any start that it learns of, a replica asks each voter for its term, and votes only in later ones (chosen) | No bound on terms is needed. The request travels ahead of the pre-vote's grant. |
+
+The rule only withholds votes, so it cannot weaken the earlier ones. By our argument it makes the [exclusions](rejoin.md) and their 300 ms redundant. They stay until the model has the rule and it has had a review of its own.
+
+**Test.** `TestCampaignThatOutlastsTwoLostDisksElectsNoLeader`.
