@@ -161,11 +161,13 @@ So a real loss remains. After partitions or pauses, the suspended voter alone en
 one commit is the same case. `bcr cluster vouch` does not help there, but any further replica does, even with an empty disk. We keep it as the default, because each of those cases needs a majority out at once or such a jump, whereas
 a restart during a long outage is routine, and its only remedy was a vouch, which can lose writes.
 
-**On processes.** No run had a violation. Each figure is the longest write gap in ms of one run, on four cores at a load average of 60 to 220. The long gaps of the first two are faults of a majority.
+**On processes.** No run in this table had a violation. Each figure is the longest write gap in ms of one run, on four cores at a load average of 60 to 440. The long gaps of the first two are faults of a majority.
 
 | Workload | `faults` | `quorum-loss` | `zone-loss` | `host-faults` | `bare-majority-restarts` | `bare-majority-stalled-disk` |
 |---|---|---|---|---|---|---|
 | Before the review's changes | 4,145 | 6,002 | 1,054 | 509 | 1,027 | 630 |
-| After | 4,148 | 5,837 | 983 | | 1,478 | 615 |
+| After | 4,148 | 5,837 | 983 | 689 | 1,478 | 615 |
 
 After those changes, 300 new seeds of `TestRandomFaultsAroundSuspensions` and 150 of each variant of `TestRandomFaults` passed.
+The clock of `host-faults` ran at 98% before and 85% after, at load averages of about 60 and 360; we did not separate the two causes. One run of `rebuild`, whose 6M claims are too many for
+those four cores, failed: it had copied 2,290 of 6,153 MiB at its timeout, and violated no promise.
