@@ -154,7 +154,7 @@ func (p *archiveProxy) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	p.forward.ServeHTTP(response, request.WithContext(forwardCtx))
 	var damage objectDamage
 	if response.Code < http.StatusMultipleChoices && !request.URL.Query().Has("list-type") {
-		damage = p.recordAccess(request.URL.Path, isWrite, isActive)
+		damage = p.recordAccess(request.URL.Path, isWrite)
 	}
 	switch {
 	case isWrite && isActive(ArchiveLostResponses) && rand.N(10) == 0:
@@ -173,8 +173,9 @@ func (p *archiveProxy) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	_, _ = response.Body.WriteTo(writer) // The client may have gone.
 }
 
-// recordAccess takes a successful request, and returns the damage of its response.
-func (p *archiveProxy) recordAccess(objectPath string, isWrite bool, isActive func(Kind) bool) objectDamage {
+// recordAccess takes a successful request, and returns the damage of its response. A fault that has ended since the
+// request's arrival damages nothing, because nothing would undo that.
+func (p *archiveProxy) recordAccess(objectPath string, isWrite bool) objectDamage {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	cause := ArchiveDamagedObjects
@@ -185,7 +186,7 @@ func (p *archiveProxy) recordAccess(objectPath string, isWrite bool, isActive fu
 	switch _, isKnown := p.objects[objectPath]; {
 	case isKnown && isWrite:
 		p.objects[objectPath] = objectDamage{}
-	case !isKnown && isActive(cause) && (!isWrite || strings.Contains(objectPath, "/packs/")):
+	case !isKnown && p.active[cause].Kind == cause && (!isWrite || strings.Contains(objectPath, "/packs/")):
 		p.objects[objectPath] = []objectDamage{{}, {}, {cause, false}, {cause, true}}[rand.N(4)]
 	}
 	if isWrite {

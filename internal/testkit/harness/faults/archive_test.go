@@ -10,6 +10,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestReadThatOutlastsItsFaultLeavesNoDamage(t *testing.T) {
+	injector := new(Injector)
+	store := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		injector.archive.mutex.Lock()
+		defer injector.archive.mutex.Unlock()
+		clear(injector.archive.active)
+	}))
+	defer store.Close()
+	injector.ProxyArchive("s3://bucket?endpoint="+store.URL, "")
+	defer injector.Close()
+	injector.archive.active[ArchiveDamagedObjects] = Step{Kind: ArchiveDamagedObjects}
+	injector.archive.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/bucket/packs/1", nil))
+	require.Empty(t, injector.archive.objects)
+}
+
 func TestDamagedWriteOutlastsItsFaultUntilItIsRepeated(t *testing.T) {
 	const content, objectCount = "pack", 200
 	store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, content) }))
