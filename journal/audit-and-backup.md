@@ -70,3 +70,29 @@ A set that had lost its threshold of keys could neither sign a successor nor a c
 administrative `Freeze` call was the obvious fix. It was rejected: the operator token is in daily use, and with that call it alone could
 install attestors and forge a history. `bcr restore --freeze` needs the replicas' disks, and clients must accept a new genesis file. Its
 cost is the downtime of a restore.
+
+## An audit that continues
+
+The audit started at genesis each time, with every claim id, transfer id, balance and series claim in maps. Seven years have 128M claims.
+
+| Question | Chosen | Rejected, and why. None of these was built. |
+|---|---|---|
+| The ids | Pebble, with an indexed batch as the write cache | Forgetting an id after its expiry: that trusts the rule that the audit should check, and late evidence names any claim. |
+| Balances | Read in groups of 16,384, each followed by the replay up to its reads | All at once, which needs memory for each account |
+| A violation of the feed | Stored, so that every later audit repeats it | Reporting it once: the next audit would say 0. |
+| An unreadable body | Its decision is stored, and checked again. | Storing the violation: an outage of the archive would fail every later audit. |
+| A changed history | The checkpoint's last decision must still be in the feed. Each epoch starts at genesis. | |
+| The default | No checkpoint without `--data-dir` | A cache directory: the same command would silently stop reading old bodies. |
+
+`go test ./internal/ops/audit -run '^$' -bench Replay -benchtime 8000000x` replays claims from 2M accounts without a network. It peaked at 346 MiB for 1M claims and 651 MiB for 8M, at 45 and 71 µs a claim.
+The cache and the memory tables have 384 MiB. No larger history was run.
+
+On a book of 30,118 claims and accounts, in one run each on a busy machine:
+
+| | CPU time, s | Wall time, s | Peak memory, MB |
+|---|---|---|---|
+| With maps | 8.3 | 6.7 | 120 |
+| With Pebble, from genesis | 11.3 | 11.1 | 153 |
+| Continued | 2.9 | 3.6 | 87 |
+
+A continued audit still reads every balance and scans the series claims, and with the token each replica hashes its whole state.

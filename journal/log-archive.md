@@ -23,6 +23,23 @@ An idle registry writes about 0.4 kB of log a second, so 1 GiB would be 2.6M obj
 
 A restore never stops silently at a missing object: it compares its position with the head, fails, and names the commit index that it could reach.
 
+## A missing epoch
+
+If the newest epoch's objects were deleted, a restore silently took the previous epoch. So did one after an epoch that never wrote to this archive, which is what follows a restore until `set-archive`.
+
+| Option | Notices | |
+|---|---|---|
+| A marker outside the epoch's prefix | A deleted prefix | Chosen |
+| The signers of `--genesis` must be those of the checkpoint. Each restore creates new ones. | Any later epoch, given the current genesis file | Chosen. It also refuses after `rotate signers`, until the next checkpoint, and names `--from-epoch`. |
+| The epoch as a field of the genesis file | The same, without that refusal | Not built: the last release's programs refuse an unknown field. |
+| Always requiring `--from-epoch` | Nothing, because the operator would copy it from the listing | Not built |
+
+Nothing can reveal an epoch that has no marker if the genesis file is outdated too, nor a bucket that was rolled back within an epoch, head included.
+
+A restore now skips a damaged checkpoint. After a vouch, the previous one can lead into the log that was given up, so the replay must reach the term and index of the skipped one.
+
+A checkpoint that only shortens the replay is limited to 32 MiB a second. It had run at about 100 MB a second, on a replica that has little to spare at a peak. I did not measure that gain.
+
 ## Checks
 
 On injected time, each of five replicas is stopped in turn, and a claim that is sealed just afterwards is restored 5 s later. One checkpoint serves all of those writers.
@@ -56,9 +73,9 @@ The size of a pack from before rules version 5 is not in the table, so my first 
 
 ## What remains
 
-- The deletion of packs is tested only in `packstore` and `packcore`, and neither the simulation nor the harness has the archive's faults.
+- The deletion of packs is tested only in `packstore` and `packcore`, and the simulation lacks [the archive's faults](archive-faults.md).
 - A checkpoint starts again after a change of the writer, which matters from about 100 GB of state.
 - After a restore without `--keep-archive`, the new epoch uploads every pack again.
 - A pack that every replica has lost before its upload stops the upload, and the alert fires. A backup fails on it too.
 - The scrub reads only packs. A damaged log object or checkpoint shows only in a restore.
-- `bcr cluster status` does not show the lag.
+- A pack that the archive loses before its read-back stops all later eviction. Skipping it would drop the positions of its claims, which nothing else on the replicas can supply.

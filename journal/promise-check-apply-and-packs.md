@@ -89,7 +89,7 @@ Two show documented known issues: a source takes a refutation's reward, and five
 2. **`bcr history` showed no events** for a wallet that was liquidated on another chain, with a pinned policy and `BCR_CHAIN`. 613d021c fixes it.
 3. `bcr audit` retried each archived body for 15 s while the archive was down. e0d488cb fixes it.
 4. `bcr cluster add` accepted a replica that could not read the archive, and `set-archive` could not remove an archive. e0d488cb fixes both.
-5. The status omits a failed archive. This is open: `TestKnownIssueHealthOmitsAFailedArchive`.
+5. The status omits a failed archive. It now has a link for it.
 6. A backup missed a pack that was evicted after the backup took its view. Found by review; f4f06535 fixes it.
 
 These runs missed the five findings of [the archive's review](review-of-the-archive.md).

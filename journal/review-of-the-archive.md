@@ -13,7 +13,7 @@ Each test of a fix failed without it.
 | **`restore --time` silently stopped at the start of an outage** of the archive. All entries of an outage have the time of its end, so the restore omitted writes from before that time, which the archive had. | It fails if its position is over 5 s older than the time and later entries exist, and names the commit index. So does a time at which the cluster was down. | `TestRestoreToATimeWithinAnOutageFails` |
 | **A restore silently took an earlier epoch** if it could not read the newest one's directory. The library's listing skips read errors. | A directory is listed with `os.ReadDir`. | `TestRestoreDoesNotSkipAnUnreadableEpoch` |
 | **The lag stayed low although nothing could be restored** after `epochs/` was deleted, because the writer stored its head again from memory. | A writer that finds no head stops, and the next begins with a checkpoint. A deletion that spares the head still shows only in a restore. | `TestWriterStartsAgainOnceItsEpochIsDeleted` |
-| A damaged checkpoint fails the restore, although an earlier one and the log are intact. | Open, with a workaround | `TestKnownIssueRestoreStopsAtADamagedCheckpoint` |
+| A damaged checkpoint fails the restore, although an earlier one and the log are intact. | It now [uses the earlier one](log-archive.md#a-missing-epoch). | `TestRestoreSkipsEachDamagedCheckpoint` |
 
 ## What held
 
@@ -29,7 +29,7 @@ Each test of a fix failed without it.
 ## From reading only
 
 - After a pack has been read back, neither `cluster remove`, the eviction nor `restore --keep-archive` reads its object again. Only the scrub finds later damage, so those can discard the last intact copy.
-- If the newest epoch's directory is deleted, a restore takes the previous epoch without an error.
+- If the newest epoch's directory is deleted, a restore takes the previous epoch without an error. That is [fixed](log-archive.md#a-missing-epoch).
 - The first writer must get "not found" for the head. Amazon's S3 answers 403 instead to a caller that may not list, so docs/storage.md now asks for that permission too.
 
 ## Not checked
