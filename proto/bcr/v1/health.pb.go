@@ -132,7 +132,7 @@ type Health struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// In the order in which a block passes through them: chain, attestors, sources, checkpoint, replicas, keepers, indexes
-	// and watchers. A replica that cannot read its state reports only the replicas.
+	// and watchers. The archive follows if there is one. A replica that cannot read its state reports only the replicas.
 	Links []*Link `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
 	// The name of the failed link to repair first, whose failure can explain those of the others. Empty if none has failed.
 	BlockingLink  string `protobuf:"bytes,3,opt,name=blocking_link,json=blockingLink,proto3" json:"blocking_link,omitempty"`
