@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -32,10 +33,14 @@ type summarizer struct {
 
 // Summarize returns the summaries of wallets, in the same order. The lag of the head is measured back from now. It fails if it lacks
 // the members of a claim or a header, so a count is never too small for that. It also fails with the error of chargeEvents, which
-// may be nil, and receives the number of the events that it has read.
+// may be nil, and receives the number of the events that it has read. A frozen registry gives no summary, because its events may be
+// of a false chain, and would meet a lower bound.
 func (e *Evaluator) Summarize(
 	ctx context.Context, view *registry.View, required *Policy, now time.Time, chargeEvents func(int) error, wallets ...common.Address,
 ) ([]*bcrv1.Summary, error) {
+	if view.IsFrozen() {
+		return nil, apierror.New(apierror.Frozen, "the registry is frozen, so its events may be of a false chain: it counts none until the unfreeze")
+	}
 	s := summarizer{chargeEvents: chargeEvents}
 	return evaluateWallets(ctx, e, view, required, now, wallets, func(run *evaluation, index int) (*bcrv1.Summary, error) {
 		s.evaluation = run
@@ -51,7 +56,7 @@ func (s *summarizer) summarizeWallet(ctx context.Context, wallet common.Address)
 	if err != nil {
 		return nil, err
 	}
-	described := &bcrv1.Summary{Wallet: hexfield.FormatAddress(wallet), ChainId: s.view.Source().ChainID, FromHeight: s.policy.FirstHeight}
+	described := &bcrv1.Summary{Wallet: hexfield.FormatAddress(wallet), ChainId: s.view.Source().ChainID}
 	if err := s.describeCompleteness(ctx, described); err != nil {
 		return nil, err
 	}
@@ -71,7 +76,8 @@ func (s *summarizer) summarizeWallet(ctx context.Context, wallet common.Address)
 	return described, err
 }
 
-// describeCompleteness sets the fields that follow from the outcome that the selected wallet would have without an event.
+// describeCompleteness sets the fields that follow from the outcome that the selected wallet would have without an event. A summary that is
+// not complete is dated by the head, so it also selects the lookback from there.
 func (s *summarizer) describeCompleteness(ctx context.Context, described *bcrv1.Summary) error {
 	frontiers, _, err := s.searchCountedLayers()
 	if err != nil {
@@ -81,8 +87,10 @@ func (s *summarizer) describeCompleteness(ctx context.Context, described *bcrv1.
 	described.Complete, described.Reason, described.Remedy = decided.kind == bcrv1.VerdictKind_VERDICT_KIND_CLEAN, decided.reason, decided.remedy
 	if described.GetComplete() {
 		end = frontiers[s.policy.getEndLayer()]
+	} else if s.lookback != nil {
+		s.setStart(s.lookback.latest)
 	}
-	if end.hasCoverage && !s.view.IsFrozen() {
+	if described.FromHeight = s.policy.FirstHeight; end.nextHeight > described.GetFromHeight() {
 		described.ThroughHeight = min(end.nextHeight, s.getEndHeight()) - 1
 	}
 	switch headHeight, isAttested := getAttestedHeight(s.view); {

@@ -35,17 +35,23 @@ func (m *model) checkSummary(t *rapid.T, wallet common.Address, required *verdic
 		require.Equal(t, m.Chain.Header(positions[0].Height).Timestamp, total.GetFirstTimestamp())
 		require.Equal(t, m.Chain.Header(positions[len(positions)-1].Height).Timestamp, total.GetLastTimestamp())
 	}
-	if decided := readLinearizably(t, m.evaluator, m.Registry, required, wallet); len(positions) == 0 {
+	if decided := readLinearizably(t, m.evaluator, m.Registry, required, wallet); len(positions) > 0 {
+		require.Equal(t, eventsFound, decided.GetKind())
+	} else if decided.GetKind() == eventsFound { // Only an incomplete summary can start later than the verdict.
+		require.False(t, actual.GetComplete())
+		require.Less(t, decided.GetEvent().GetPosition().GetHeight(), actual.GetFromHeight())
+	} else {
 		require.Equal(t, decided.GetKind() == clean, actual.GetComplete())
 		require.Equal(t, decided.GetReason(), actual.GetReason())
-	} else {
-		require.Equal(t, eventsFound, decided.GetKind())
 	}
 	if actual.GetComplete() {
 		require.Equal(t, m.Chain.Header(actual.GetThroughHeight()).Timestamp, actual.GetTimestamp())
 	}
 	if startHeight, isInSource := m.findStart(required, actual.GetThroughHeight()); actual.GetComplete() && required.Lookback != 0 {
 		require.True(t, isInSource)
+		require.Equal(t, startHeight, actual.GetFromHeight())
+	} else if required.Lookback != 0 && required.TargetTimestamp != 0 {
+		startHeight, _ = m.findStart(required, m.Chain.Head())
 		require.Equal(t, startHeight, actual.GetFromHeight())
 	}
 }
@@ -127,6 +133,41 @@ func TestSummaryWithoutNeededMembersFails(t *testing.T) {
 	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 2}
 	_, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), nil, registrytest.Borrower)
 	require.Equal(t, apierror.Unavailable, apierror.ReasonOf(err))
+}
+
+func TestFrozenRegistryGivesNoSummary(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(2)
+	state.AddBlocks(1, liquidation)
+	state.Seal(state.NewClaim(0, 2))
+	evaluator := useChainTimes(verdict.NewEvaluator(loadInlineMembers), state)
+	required := &verdict.Policy{Filter: state.NewFilter(registrytest.Liquidation), TargetHeight: 2}
+	state.Freeze()
+	_, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), nil, registrytest.Borrower)
+	require.Equal(t, apierror.Frozen, apierror.ReasonOf(err))
+
+	state.Unfreeze(1)
+	summaries, err := evaluator.Summarize(t.Context(), state.View(), required, time.Now(), nil, registrytest.Borrower)
+	require.NoError(t, err)
+	require.Empty(t, summaries[0].GetTallies())
+}
+
+func TestIncompleteSummaryCountsBackFromItsDate(t *testing.T) {
+	state := registrytest.New(t)
+	state.AddBlocks(4)
+	state.AddBlocks(1, liquidation)
+	state.AddBlocks(8)
+	state.Seal(state.NewClaim(2, 9)) // The lookback from its end includes the event, and that from the head does not.
+	state.AdvanceClock(registrytest.WindowMs)
+	evaluator, required, now := useChainTimes(verdict.NewEvaluator(loadInlineMembers), state), newLookbackPolicy(state, 5), time.Now()
+	required.MaxLag = time.Second
+	evaluator.RecordHead(state.View(), now)
+	summaries, err := evaluator.Summarize(t.Context(), state.View(), required, now, nil, registrytest.Borrower)
+	require.NoError(t, err)
+	require.Equal(t, bcrv1.VerdictReason_VERDICT_REASON_TAIL_UNCLAIMED, summaries[0].GetReason())
+	require.Equal(t, state.Chain.Header(12).Timestamp, summaries[0].GetTimestamp())
+	require.Equal(t, []uint64{6, 9}, []uint64{summaries[0].GetFromHeight(), summaries[0].GetThroughHeight()})
+	require.Empty(t, summaries[0].GetTallies())
 }
 
 func TestSummaryCountsMoreEventsThanOneQueryHolds(t *testing.T) {

@@ -161,13 +161,13 @@ func (x *EventTally) GetUncountedCount() uint64 {
 }
 
 // Summary counts the proven events of a wallet that a policy matches, from from_height on, and through the policy's through_height
-// if it has one. A count is always a lower bound. It is an upper bound only if complete.
+// if it has one. A count is always a lower bound. It is an upper bound only if complete. A frozen registry refuses with REASON_FROZEN.
 type Summary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Wallet string                 `protobuf:"bytes,1,opt,name=wallet,proto3" json:"wallet,omitempty"`
 	// The coverage is that of a CLEAN verdict, so no event is missing through through_height.
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
-	// The policy's first height, or the start of its lookback.
+	// The policy's first height, or the start of its lookback. Unless complete, that counts back from the attested head.
 	FromHeight uint64 `protobuf:"varint,3,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// No event is missing from from_height through this block. Unless complete, it is the end of the final coverage, or 0 without any.
 	ThroughHeight uint64 `protobuf:"varint,4,opt,name=through_height,json=throughHeight,proto3" json:"through_height,omitempty"`
