@@ -43,7 +43,13 @@ The exit code is 0 if the answer is complete or meets the bounds, 2 if it violat
 		if err != nil {
 			return err
 		}
-		if !flags.isSummaryRequested() && flags.certificatePath == "" && !command.Flags().Changed("wallets") && len(shared.loadedChains) < 2 {
+		required, err := flags.loadRequirements()
+		if err != nil {
+			return err
+		}
+		// Only --chain narrows a pinned policy to the list of one chain.
+		isOneChain := shared.chainName != "" || max(len(shared.loadedChains), len(required.PinnedChains)) < 2
+		if isOneChain && !flags.isSummaryRequested() && flags.certificatePath == "" && !command.Flags().Changed("wallets") {
 			return shared.withClient(flags.printEvents)(command, arguments)
 		}
 		chains, err := flags.loadCombinedChains(command, flags.connection)
