@@ -1,5 +1,7 @@
 // The arithmetic of a wallet's event counts, as in the Go package summary.
 import { create } from "@bufbuild/protobuf";
+import { RegistryError } from "./errors.js";
+import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import {
   type CombinedSummary,
   CombinedSummarySchema,
@@ -57,6 +59,9 @@ export function checkBounds(
   { complete, tallies }: Pick<CombinedSummary, "complete" | "tallies">,
   { atLeast, atMost }: Bounds,
 ): "MET" | "NOT_MET" | "UNKNOWN" {
+  if (atLeast === undefined && atMost === undefined) {
+    throw new RegistryError(Reason.INVALID_ARGUMENT, "bounds has neither atLeast nor atMost, so any count would meet it");
+  }
   const { count } = computeTotal(tallies);
   const hasTooFew = atLeast !== undefined && count < atLeast;
   if ((atMost !== undefined && count > atMost) || (hasTooFew && complete)) return "NOT_MET";
