@@ -19,6 +19,7 @@ In all it compared 344,400 verdicts and outlines, and 172,200 summaries. 38 had 
 | `--follow --lookback` reports each event, and its ageing out | A killed leader; a killed and resumed follower; a conflict of two sources and its unfreeze, with both kills | Held |
 | Wallets that share an outline have the same verdict | All of the above | Held |
 | A summary counts each event once, and no payment by a third party | Overlapping claims, a refuted claim, the unfreeze | Held |
+| Late evidence ends completeness | Sweep threshold 0, a final false claim, and then claims with a partial filter, a lookback and the whole range | Held for one wallet with 34 events, at each step |
 | A count is never smaller | Eviction and three emptied replicas; the archive away; then 3 of 4 packs deleted, truncated or altered | Held: 741 right answers and 339 `UNAVAILABLE`. A book wrote no file. |
 | A count is a lower bound | A freeze | **[Finding 1](bug-frozen-registry-meets-lower-bound.md)** |
 | A summary holds as of its date | A claim that ends early | **[Finding 2](bug-incomplete-summary-counts-too-far-back.md)** |
@@ -46,6 +47,5 @@ within the certificate's maximum age. The trust model excludes that. This was re
 
 ## Not checked
 
-- Late evidence on a live cluster, since its watcher let no false claim become final. The model test has it.
 - The contracts, beyond their test of another duration. The explorer, the borrower's page, and real EVM chains.
 - A lookback after an unfreeze while the archive is down, which was only read.
