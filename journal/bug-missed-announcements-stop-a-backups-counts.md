@@ -31,7 +31,7 @@ There were three causes. Each has a test that fails without its fix.
 
 | Cause | Fix | Without it |
 |---|---|---|
-| A resumed stream listed refutations only from its first seal on. After an election the waiting refutations commit before any seal, so the watchers of the failed replica missed all of them. A relay's subscriber could miss those between its own subscription and the shared one. | A stream begins with the refutations since the previous seal. A subscriber joins a relay only at its commit index. | The refutation is never announced. The relay's part has no test of its own. |
+| A resumed stream listed refutations only from its first seal on. After an election the waiting refutations commit before any seal, so the watchers of the failed replica missed all of them. A relay's subscriber could miss those between its own subscription and the shared one. | A stream begins with the refutations since the previous seal. A subscriber joins a relay only at its commit index. | The refutation is never announced. |
 | An announced wait ended only when a worker was free. | It ends when it is due, or at the next summary (4a6f6c2f). | 10.6 s behind after 12 s |
 | A wait weighs its whole filter, and held the false claims of 32 sequences: usually one. At 60,000 claims a second, the waits that are not yet due exceed `maxBackupWeight` by themselves. | A wait holds up to 32 false claims of a message. | With only the previous fix, 1.1 s behind after 3 s |
 

@@ -120,7 +120,7 @@ That gain needs a slow comparison. On a quiet machine of 32 cores, `end-to-end` 
 
 I first meant to let the count itself wait longer. That delays its false claims, and a source that hangs would stop a backup for that long in every block.
 
-A checker also remembered one proven checkpoint, by address. Each shard of an index has its own, so with eight shards most claims took the slow path. It now remembers all. That is not measured.
+A checker also remembered one proven checkpoint, by address. Each shard of an index has its own, so with eight shards most claims took the slow path. It now remembers all. That gain is not measured.
 
 ### A process that never recovered
 
@@ -135,7 +135,7 @@ Two of them were still recounting six minutes later. A comparison had timed out,
 | A count yields the processor once it has its slot | 132; 181 | 520; 409 | 0.18, 0.19; 1.0, 0.9 | 11; 10 |
 
 The slot alone did not suffice. Go runs the receiver of a channel next, and takes only every 61st goroutine from the queue in which those with I/O wait, so calls still timed out. That is inferred from the scheduler's rules.
-With the yield, no watcher logged a timeout. Every run still failed the limit of 5 s on the lag, on a machine that was overloaded several times. No test covers these two changes.
+With the yield, no watcher logged a timeout. Every run still failed the limit of 5 s on the lag, on a machine that was overloaded several times.
 
 ### The count
 
@@ -165,3 +165,27 @@ in the order of their first request, which the other watchers then read sequenti
 ### Replicas
 
 The series feed searched the open series claims after every commit, up to 100 times a second on each replica. That was about 25 µs a claim at 8,000 a second. It now does so only after a series has changed. I did not measure it again.
+
+## Review of these changes
+
+A review of the changes since f61418b3 to the watcher, the index, the feeds, the proven set and the encodings found no wrong answer. Each test below fails with the faults that were put into the code to check it.
+
+| Part | Test | Faults that it detects |
+|---|---|---|
+| `newComparisonWait` and the proven checkpoints | 120 seeds of four shards that are forked, behind or ahead, with a slow, hung or forked source. The watermark must stop exactly at the first unproven claim. | Passing a failed or pending comparison; using another shard's; ignoring the common height |
+| Repeated counts | Only a backup's wait for a slot, and they yield | No slot; no yield |
+| Relay | A subscriber joins only at the batch's commit index | Joining at an equal sequence |
+| Series feed | Each batch of a random log equals a full search | A version that ignores seals |
+| Posting lists | Ranks and cursors against a bit-by-bit encoder, with clustered values and random neighboring bits | A bisection that ends early |
+| Shared counts | Concurrent requests against a scan, while the segment is replaced and the ring wraps | A constant generation |
+| Held members | The sequential model, with updates that lag behind unfreezes and evictions | Holding a revoked or different position; treating evicted positions as held |
+
+Once, 400,000 mutated inputs each went through both the present code and that of f61418b3: bodies, packed members, sweep records, and proofs in both forms. Results and refusals were equal, and only the unchanged proofs verified.
+
+**One regression test had become too weak.** `TestBackupKeepsCountingAfterMissedAnnouncements` passed without `endAnnouncedWait`, because the later fix, 32 claims in a wait, keeps its 12 s below `maxBackupWeight`.
+`TestAnnouncedWaitsEndWhileABackupPauses` is 32 s behind without it. The far-behind test is as strict as before: 400,000 claims of weight 48 equal 150,000 of weight 128, and it fails if a deferred range is dropped.
+It does not require that claims are deferred at all.
+
+`watchers-faulty` and `watchers-stalled` ran once each on four busy cores, reduced to 30 watchers and 200 claims a second. Neither had a violation. With 28 faulty watchers, all 253 false claims were refuted, the slowest in 0.65 s.
+With all stalled, all 79 were refuted afterwards. They have not run at full size on this code.
+In `watchers-faulty` the replicas slowed claims down for lagging designated watchers, although the threshold is 0: 27,054 refusals and a median seal of 613 ms, against 10,389 and 31 ms at f61418b3. One run each does not show whether that is a regression.

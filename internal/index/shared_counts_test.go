@@ -3,8 +3,10 @@ package index
 import (
 	"hash/crc32"
 	"os"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -80,4 +82,44 @@ func TestCountOfAReplacedSegmentIsNotShared(t *testing.T) {
 	second.writeSegments(t, directory, sharedHeights)
 	require.NoError(t, reader.refreshSegments())
 	requireSharedCounts(t, reader, second, scopes)
+}
+
+// A request that overlaps a replacement may have the counts of either chain, but never of both.
+func TestSharedCountsFollowReplacementsDuringRequests(t *testing.T) {
+	chains := []*randomChain{newRandomChain(6, indextest.DefaultShape), newRandomChain(7, indextest.DefaultShape)}
+	directory, ctx := t.TempDir(), WithSharedCounts(t.Context())
+	path := chains[0].writeSegments(t, directory, sharedHeights)[0]
+	reader := openTestReader(t, directory)
+	reader.getSharedCounts().nextIndex = maxSharedCounts - 100 // The ring wraps.
+	scopes, expected := make([]claim.Scope, 60), [2][]uint64{}
+	for i := range scopes {
+		scopes[i] = chains[i%2].DrawNonEmptyScope(t, 1010, 1190)
+		for j, chain := range chains {
+			expected[j] = append(expected[j], chain.ScanCount(scopes[i]))
+		}
+	}
+	require.NotEqual(t, expected[0], expected[1])
+	countScopes := func() (counts []uint64) {
+		results := make([]CountResult, len(scopes))
+		reader.CountEvents(ctx, scopes, results)
+		for _, result := range results {
+			assert.NoError(t, result.Err)
+			counts = append(counts, result.Count)
+		}
+		return counts
+	}
+	for round := 1; round <= 6; round++ {
+		require.NoError(t, os.Rename(chains[round%2].writeSegments(t, t.TempDir(), sharedHeights)[0], path))
+		var requests sync.WaitGroup
+		for range 4 {
+			requests.Go(func() {
+				for range 20 {
+					assert.Contains(t, expected, countScopes())
+				}
+			})
+		}
+		assert.NoError(t, reader.refreshSegments())
+		requests.Wait()
+		require.Equal(t, expected[round%2], countScopes())
+	}
 }

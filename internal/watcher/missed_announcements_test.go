@@ -66,6 +66,11 @@ func TestBackupKeepsCountingAfterMissedAnnouncements(t *testing.T) {
 	require.Zero(t, measureBackupLag(t, 30, 120, 1792))
 }
 
+// Each message adds a wait, so their weight would exceed maxBackupWeight long before the pauses end.
+func TestAnnouncedWaitsEndWhileABackupPauses(t *testing.T) {
+	require.Zero(t, measureBackupLag(t, 1000, 1200, 32))
+}
+
 func TestWaitsOf60000ClaimsASecondDeferNoCount(t *testing.T) {
 	require.Zero(t, measureBackupLag(t, 30, 30, 6016))
 }

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,39 @@ func TestSubscriberJoinsInTheMiddleOfARelayedBatchButNotBeforeIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []claim.SweepRecord{{Sequence: 11}, {Sequence: 12}}, records)
 	require.EqualValues(t, 13, sent.GetNextSequence())
+}
+
+// scriptedUpstream sends responses to each subscription.
+type scriptedUpstream struct {
+	Upstream
+	responses []*bcrv1.StreamSweepResponse
+}
+
+func (s scriptedUpstream) FollowSweep(_ context.Context, _ *bcrv1.StreamSweepRequest, handle func(*bcrv1.StreamSweepResponse) error) error {
+	for _, response := range s.responses {
+		if err := handle(response); err != nil {
+			return err
+		}
+	}
+	return errCaughtUp
+}
+
+func TestSubscriberJoinsTheRelayOnlyWithEveryEarlierAnnouncement(t *testing.T) {
+	feed := newSweepFeed(nil, false)
+	feed.publishBatch(&sweepBatch{registryEpoch: 1, commitIndex: 30, firstSequence: 10, nextSequence: 10})
+	upstream := scriptedUpstream{responses: []*bcrv1.StreamSweepResponse{
+		{RegistryEpoch: 1, CommitIndex: 20, NextSequence: 10},
+		{RegistryEpoch: 1, CommitIndex: 29, NextSequence: 10, RefutedSequences: []uint64{8}},
+		{RegistryEpoch: 1, CommitIndex: 30, NextSequence: 10, RefutedSequences: []uint64{9}},
+		{RegistryEpoch: 1, CommitIndex: 31, NextSequence: 10, RefutedSequences: []uint64{7}},
+	}}
+	var refutedSequences []uint64
+	reached, nextSequence, err := NewRelay(t.Context(), upstream).forwardBacklog(t.Context(), feed, nil, func(response *bcrv1.StreamSweepResponse) error {
+		refutedSequences = append(refutedSequences, response.GetRefutedSequences()...)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Same(t, feed.latest.Load(), reached)
+	require.EqualValues(t, 10, nextSequence)
+	require.Equal(t, []uint64{8, 9}, refutedSequences)
 }
