@@ -96,7 +96,10 @@ func (m *mockCluster) GetBalance(_ context.Context, request *bcrv1.GetBalanceReq
 
 func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
-	positions, _ := m.view.FindPositions(sequence)
+	var positions claim.Positions
+	if request.GetIncludePositions() {
+		positions, _ = m.view.FindPositions(sequence)
+	}
 	sealed, err := m.view.GetClaim(sequence)
 	return applyTamper(m, &bcrv1.GetClaimResponse{Claim: sealed, Positions: positions}, err)
 }
@@ -257,6 +260,23 @@ func TestOutageThatEndsAfterABodyIsNotAViolation(t *testing.T) {
 	report, err := audit.Run(t.Context(), config)
 	require.NoError(t, err)
 	require.Empty(t, report.GetViolations())
+}
+
+func TestLostBodyWithEvictedPositionsIsAViolation(t *testing.T) {
+	config := startMock(t, func(message proto.Message) error {
+		stored, _ := message.(*bcrv1.GetClaimResponse)
+		if _, isBody := message.(*bcrv1.GetBodyResponse); isBody || len(stored.GetPositions()) > 0 {
+			return apierror.New(apierror.Unavailable, "the archive has no such object")
+		}
+		return nil
+	})
+	config.Client.RetryTimeout = time.Nanosecond
+	report, err := audit.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Len(t, report.GetViolations(), 3, "two seals and the refutation of one of them")
+	for _, violation := range report.GetViolations() {
+		require.Contains(t, violation, "is unreadable")
+	}
 }
 
 func TestAnotherRegistryIsAnError(t *testing.T) {

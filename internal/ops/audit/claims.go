@@ -41,18 +41,19 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision)
 		claimID, check = decision.GetSettlement().GetClaimId(), a.checkRefutation
 	}
 	a.startCheck(func() error {
-		request := &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID, IncludePositions: true}
-		stored, readErr := a.registry.GetClaim(ctx, request)
-		err := readErr
-		// The second attempt is for an outage that ended just after the first.
-		for attempt := 0; attempt < 2 && readErr == nil; attempt++ {
-			if err = check(ctx, decision, stored); !apierror.IsRetryable(err) {
+		request := &bcrv1.GetClaimRequest{Consistency: requireIndex(decision), ClaimId: claimID}
+		var err error
+		for range 2 { // The second attempt is for an outage that ended just after the first.
+			var stored *bcrv1.GetClaimResponse
+			if stored, err = a.readClaimWithPositions(ctx, request); err == nil {
+				err = check(ctx, decision, stored)
+			}
+			if !apierror.IsRetryable(err) {
 				break
 			}
-			_, readErr = a.registry.GetClaim(ctx, request) // This distinguishes an outage from a lost body.
-		}
-		if apierror.IsRetryable(readErr) {
-			return fmt.Errorf("read claim %s: %w", claimID, readErr)
+			if _, readErr := a.readClaim(ctx, request); errors.Is(readErr, errNoAnswer) { // This distinguishes an outage from a lost body.
+				return readErr
+			}
 		}
 		if errors.Is(err, errNoAnswer) {
 			return err
@@ -65,6 +66,38 @@ func (a *auditor) startClaimCheck(ctx context.Context, decision *bcrv1.Decision)
 		}
 		return nil
 	})
+}
+
+// readClaim adds errNoAnswer to a retryable error.
+func (a *auditor) readClaim(ctx context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
+	stored, err := a.registry.GetClaim(ctx, request)
+	if apierror.IsRetryable(err) {
+		err = fmt.Errorf("read claim %s: %w: %w", request.GetClaimId(), errNoAnswer, err)
+	}
+	return stored, err
+}
+
+// readClaimWithPositions takes a request without positions. Evicted ones are as unavailable as their body, so it then returns the
+// error of the body, which is a violation, and not that of an outage.
+func (a *auditor) readClaimWithPositions(ctx context.Context, request *bcrv1.GetClaimRequest) (*bcrv1.GetClaimResponse, error) {
+	fullRequest := &bcrv1.GetClaimRequest{Consistency: request.GetConsistency(), ClaimId: request.GetClaimId(), IncludePositions: true}
+	if !a.hasUnreadableBody.Load() {
+		if stored, err := a.readClaim(ctx, fullRequest); !errors.Is(err, errNoAnswer) {
+			return stored, err
+		}
+	}
+	stored, err := a.readClaim(ctx, request)
+	if err != nil || stored.GetClaim().GetClaim().GetMemberCount() == 0 {
+		return stored, err
+	}
+	if _, err := a.readBody(ctx, &bcrv1.GetBodyRequest{Consistency: request.GetConsistency(), ClaimId: request.GetClaimId()}); err != nil {
+		return nil, describeUnreadableBody(request.GetClaimId(), err)
+	}
+	return a.readClaim(ctx, fullRequest)
+}
+
+func describeUnreadableBody(claimID string, cause error) error {
+	return fmt.Errorf("body of claim %s is unreadable: %w", claimID, cause)
 }
 
 const indexingRetryDelay = 50 * time.Millisecond
@@ -140,7 +173,7 @@ func (a *auditor) checkBody(ctx context.Context, decision *bcrv1.Decision, store
 		members, err = packcodec.DecompressBody(response.GetBody())
 	}
 	if err != nil {
-		return fmt.Errorf("body of claim %s is unreadable: %w", sealed.GetClaimId(), err)
+		return describeUnreadableBody(sealed.GetClaimId(), err)
 	}
 	if root, err := members.ComputeRoot(); err != nil || root.Hex() != sealed.GetClaim().GetMembersRoot() {
 		return fmt.Errorf("body of claim %s does not match its members_root", sealed.GetClaimId())
