@@ -1,0 +1,23 @@
+# Source lines since v0.5.0
+
+These are the lines of Go files, with comments and blank lines and without generated protobuf code, at a05afb7 (v0.5.0) and fa725b4e. `git grep -c '' COMMIT -- '*.go'` counts them, and *tests* are the `_test.go` files.
+
+| Packages | Source before | After | Tests before | After | Deleted or moved |
+|---|---|---|---|---|---|
+| `internal/node` | 13,881 | 19,991 | 10,381 | 13,535 | The store and the copier of single bodies (2,775 lines), for [packs](packs.md) |
+| `internal/registry` | 12,269 | 18,597 | 9,074 | 12,331 | The layout of [state format 4](format-5.md), apart from its migration |
+| `cmd` | 9,712 | 12,914 | 3,949 | 5,050 | Policy upgrades and revocations moved to `internal/ops` |
+| `internal/source` | 6,494 | 9,088 | 4,654 | 6,164 |  |
+| `internal/consensus` | 7,691 | 8,678 | 1,691 | 1,793 | The leader's latency and commit-delay checks (200), for [credited time](leader-credit.md); batches by entries (37) |
+| `internal/index` | 6,984 | 7,809 | 3,006 | 3,404 |  |
+| `client`, `internal/urllist` | 3,752 | 6,276 | 3,242 | 4,705 | The client's own planning (280), for [`PlanClaims`](planning.md) |
+| `internal/rpc` | 4,452 | 4,723 | 3,150 | 3,316 |  |
+| `internal/watcher`, `internal/keeper` | 4,051 | 4,435 | 3,324 | 3,704 |  |
+| `internal/ops` | 1,987 | 3,564 | 367 | 710 |  |
+| `internal/base`, `internal/encoding` | 2,748 | 3,465 | 725 | 1,012 |  |
+| The other public packages | 6,838 | 8,199 | 2,753 | 3,435 |  |
+| Test tools: `internal/testkit`, `test`, `bench`, `typescript` | 17,924 | 22,862 | 6,627 | 10,608 |  |
+| **All** | 98,783 | 130,601 | 52,943 | 69,767 |  |
+
+**The source grew by a third, although the aim was to leave less to read.** It gained 44,883 lines and lost 13,065 (`git diff -M --shortstat`), which include lines that moved between files. The tests gained 19,885 and lost 3,061.
+The last column names only the larger deletions.
