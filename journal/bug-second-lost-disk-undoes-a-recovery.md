@@ -43,3 +43,30 @@ The simulation elected D in three seeds of three, with D paused during both reco
 The rule only withholds votes, so it cannot weaken the earlier ones. By our argument it makes the [exclusions](rejoin.md) and their 300 ms redundant. They stay until the model has the rule and it has had a review of its own.
 
 **Test.** `TestCampaignThatOutlastsTwoLostDisksElectsNoLeader`.
+
+## Independent review
+
+A model that had written neither fix found no unsafe history, and one regression. **A replica in a crash loop prevented elections.** Each run's first probe discards the answered terms, so it fails the campaigns in progress.
+If the runs are shorter than a campaign, none succeeds. The unit restarts a replica after 1 s, so that takes slow links or disks, or another supervisor.
+
+A replica that runs Raft without a leader now ignores the probes of a new run for four election timeouts after the first probe of the previous one. That is as safe as a lost message: it is no witness of that run.
+The cost is up to 1.6 s for a replica that restarts twice in that time and is needed for the quorum. A campaign that takes longer than that can still fail repeatedly.
+
+The longest write gap in the simulation, in s, after the leader of five loses power while a follower restarts periodically. The measurement ends at 20 s.
+
+| Network, period | Without the rule on votes, 5 seeds | With it, 5 seeds | And with the interval, 20 seeds |
+|---|---|---|---|
+| One zone, 100 ms | 0.31 | 20 | 0.37 |
+| Zones 80 ms apart, 100 ms | 0.94 | 20 | 0.95 |
+| The same, 250 ms | 0.91 | 20 | 1.02 |
+| The same, 1 s | 0.91 | 0.91 | 0.97 |
+
+**Test.** `TestCrashLoopDoesNotPreventAnElection`.
+
+| Question | Answer |
+|---|---|
+| Can the fence repeat for ever? | Only while a needed witness restarts between any two rounds, because the earlier replies accumulate. |
+| Can a lost request or answer block a candidate? | No. Each pre-vote repeats the request. |
+| Does a replica of the last release lack the run's id? | It does, but it never connects. Five replicas of a05afb7 with 300 claims were stopped and upgraded, one with an empty disk and one late. They took 100 more claims and a kill of each, and the audit found no violation. |
+
+Before the interval, 380 new seeds of each `TestRandomFaults` test and variant passed, and 40 of the packs'.

@@ -171,3 +171,10 @@ a restart during a long outage is routine, and its only remedy was a vouch, whic
 After those changes, 300 new seeds of `TestRandomFaultsAroundSuspensions` and 150 of each variant of `TestRandomFaults` passed.
 The clock of `host-faults` ran at 98% before and 85% after, at load averages of about 60 and 360; we did not separate the two causes. One run of `rebuild`, whose 6M claims are too many for
 those four cores, failed: it had copied 2,290 of 6,153 MiB at its timeout, and violated no promise.
+
+**Changed tests.** A second review found these as strict as before:
+
+- The model's check for a recovery beside a bare majority is skipped only for bounds in which no suspension can commit. The default bounds run it.
+- `TestKnownIssueDamagedStatesDoNotRepairEachOther` keeps its assertions. Its last 5 s only let the stores reopen for the cleanup.
+- `TestLeaderWithSaturatedLinkHandsOverAlthoughItCreditsTheClock` has the known issue's scenario and its limit of 2 s, and passed 150 new seeds.
+- `TestIncompleteLogAheadOfEveryStoredStateIsDiscarded` has the known issue's scenario, and adds a write.

@@ -3,9 +3,14 @@ package core
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
+
+// minRunElectionTimeouts is the least interval between two runs of one replica that a replica without a leader answers.
+const minRunElectionTimeouts = 4
 
 // candidates withholds this replica's vote from every campaign that began before the last start of any replica that it knows of.
 //
@@ -18,19 +23,33 @@ import (
 type candidates struct {
 	core *Core
 
-	// runIDs holds the run of each replica's last probe.
-	runIDs map[uint64]uint64
+	// runs holds the run of each replica's last answered probe.
+	runs map[uint64]peerRun
 	// roundID identifies the requests since the last start, and terms holds their answers.
 	roundID       uint64
 	terms         map[uint64]uint64
 	nextRequestAt time.Duration
 }
 
-func (c *candidates) handleProbe(from, runID uint64) {
-	if runID != 0 && c.runIDs[from] != runID {
-		c.runIDs[from], c.roundID, c.terms, c.nextRequestAt = runID, c.core.createID(), map[uint64]uint64{}, 0
-		c.requestTerms(c.core.environment.Now())
+type peerRun struct {
+	id           uint64
+	firstProbeAt time.Duration
+}
+
+// admitProbe reports whether the replica may answer a probe of runID. Each new run fails the campaigns in progress, so a crash loop
+// would prevent every election. A replica that ignores the probe is no witness of that run, and can still vote.
+func (c *candidates) admitProbe(from, runID uint64) bool {
+	previous, now := c.runs[from], c.core.environment.Now()
+	if runID == 0 || runID == previous.id {
+		return true
 	}
+	isElecting := c.core.node != nil && c.core.election.leaderID == raft.None
+	if isElecting && previous.id != 0 && now-previous.firstProbeAt < minRunElectionTimeouts*c.core.config.ElectionTimeout {
+		return false
+	}
+	c.runs[from], c.roundID, c.terms, c.nextRequestAt = peerRun{runID, now}, c.core.createID(), map[uint64]uint64{}, 0
+	c.requestTerms(now)
+	return true
 }
 
 // requestTerms prepares for a handover, which has no pre-vote.

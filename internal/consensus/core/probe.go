@@ -14,7 +14,7 @@ import (
 
 // handleProbe answers a recovering replica, also while this one recovers, so that a whole cluster can restart.
 func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
-	if c.isUnresponsive() || probe.GetFenceTerm() > raftlog.MaxNumber {
+	if c.isUnresponsive() || probe.GetFenceTerm() > raftlog.MaxNumber || !c.candidates.admitProbe(from, probe.GetRunId()) {
 		return
 	}
 	now := c.environment.Now()
@@ -24,7 +24,6 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	if probe.GetFenceTerm() != 0 {
 		c.startup.fencedAt[from] = now
 	}
-	c.candidates.handleProbe(from, probe.GetRunId())
 	c.startup.excludeCandidates(probe.GetVoteExclusions())
 	if c.node == nil {
 		c.log.RaiseTerm(probe.GetFenceTerm(), c.config.ID)

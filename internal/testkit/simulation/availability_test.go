@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -116,6 +117,26 @@ func TestCrashLoopBarelyInterruptsWrites(t *testing.T) {
 	t.Log("longest and total write gap:", longest, total)
 	require.Less(t, total, 100*time.Millisecond)
 	require.Equal(t, term+4, leader.getStatus().Term, "expected two fences, each followed by one election")
+}
+
+// Each run's first probe makes its witnesses withhold their votes from the campaigns in progress.
+func TestCrashLoopDoesNotPreventAnElection(t *testing.T) {
+	for _, period := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond} {
+		t.Run(fmt.Sprint("period ", period), func(t *testing.T) {
+			runOnEachSeed(t, 5, []string{"LAN", "WAN"}, func(t *testing.T, c *cluster) {
+				leader, followers := c.getRoles()
+				c.repeatEvent(func() time.Duration { return period }, func() bool {
+					followers[0].killProcess()
+					followers[0].startProcess()
+					return true
+				})
+				c.runFor(time.Second)
+				leader.cutPower()
+				longest, _ := c.measureWriteGap(followers[1], 3*time.Second)
+				require.Less(t, longest, 3*time.Second)
+			})
+		})
+	}
 }
 
 func TestReplicaWithoutQuorumAnswersWithinOneSecond(t *testing.T) {
