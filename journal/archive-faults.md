@@ -54,3 +54,15 @@ For the same reason the upload often had not caught up in the 5 or 6 s between t
 - Amazon's S3, and a store that is limited by its link.
 - Late evidence on a claim whose positions are evicted, during an outage. The workload's claims are refuted while they are open, or just afterwards.
 - The delay at 50,000 claims a second. `run-book-host` records the gauge.
+
+## Review of the unreadable pack
+
+The failed run's data is gone, so its cause stays an inference, which three things support:
+
+- The race was in the proxy's code, and later runs showed reads of packs in its window.
+- A scratch proxy that left one pack damaged after the fault gave the same six violations and no other: the audits of all five replicas, and the restore.
+- That pack was in no replica's segments. The first run had sent 99.4% of its bytes straight to the archive, which then has the only copy. No code deletes an object, and a failed read of the archive asks the peers.
+
+The first run's restore named "pack 1" only because its last attempt had reached the deadline.
+
+The router's `TestRepeatedFailuresBypassTheArchiveUntilAProbeSucceeds` is as strict as the test of the pause that it replaced. It has the same sequence of failures, and also fixes the probes' interval and the end of the bypass.
