@@ -148,3 +148,8 @@ The other roles wait for the replicas: between the dips, runs 6 to 8 sealed 40,0
 5. **A watcher that misses announcements** [stops counting](bug-missed-announcements-stop-a-backups-counts.md). That failed run 6. A fix is in the history as 4a6f6c2f, and has not run at scale.
 
 Before run 10, `bcr cluster set-archive` succeeded only after two minutes of repetitions against the new SeaweedFS server. I did not keep its errors.
+
+## Fourth round
+
+**Question.** A returning replica is now spared packs and has a bounded backlog, watchers keep counting through a crash, and the archive spans machines. Which rate passes every check by each route, and what limits it?
+The third round's machines are kept for comparison, with seven for the archive in place of one.
