@@ -76,7 +76,7 @@ are not tied to a machine, so generators now take the book in 2,000 chunks from 
 ## Third round: e3fc18be
 
 It adds the chunks, a [log copy from several followers](catch-up.md) and cheaper counts in a watcher that lags. The cluster had 57 machines: 16 sources, 10 gateways, 15 machines of
-20 watchers, 10 generators, 5 replicas and 1 for SeaweedFS, which was configured to sync its writes. No machine was dropped. The leader was killed at 25 s, or 20 s in run 7. These are all runs on them, in order.
+20 watchers, 10 generators, 5 replicas and 1 for SeaweedFS. I had configured it to sync its writes, but [it ignored that](archive-object-store.md), so runs 7 and 10 had no fsync in the archive. No machine was dropped. The leader was killed at 25 s, or 20 s in run 7. These are all runs on them, in order.
 After two without a limit had failed a check, I lowered the offered rate to find one that passes.
 
 | | Run 6 | Run 7 | Run 8 | Run 9 | Run 10 |
@@ -145,7 +145,7 @@ The other roles wait for the replicas: between the dips, runs 6 to 8 sealed 40,0
 2. **Replicas that receive packs have no slack.** In run 6 each received 237 MB/s and wrote 293, which is about what the slower links and disks can do, and the four that stayed up were 23 to 27% idle. A replica that lags still receives every pack.
 3. **Apply takes 12 to 15 µs a claim** on those busy machines, against 5 in its benchmark, so a replica can catch up at no more than twice the rate of run 6.
 4. **One archive machine.** In run 7 it was 21% idle, 39% of the pack bytes went to the replicas instead, and the archive's writer sent those on. The archive route needs a larger store before its limit can be found.
-5. **A watcher that misses announcements** [stops counting](bug-missed-announcements-stop-a-backups-counts.md). That failed run 6. A fix is in the history as 4a6f6c2f, and has not run at scale.
+5. **A watcher that misses announcements** [stops counting](bug-missed-announcements-stop-a-backups-counts.md). That failed run 6. The next round has its fix.
 
 Before run 10, `bcr cluster set-archive` succeeded only after two minutes of repetitions against the new SeaweedFS server. I did not keep its errors.
 
@@ -153,3 +153,70 @@ Before run 10, `bcr cluster set-archive` succeeded only after two minutes of rep
 
 **Question.** A returning replica is now spared packs and has a bounded backlog, watchers keep counting through a crash, and the archive spans machines. Which rate passes every check by each route, and what limits it?
 The third round's machines are kept for comparison, with seven for the archive in place of one.
+
+Runs 11 and 12 are of 3f263100, and the others of f6d783bf; the sources stayed at a75ca543. The archive synced its writes. No run limited the offered rate. The leader was killed at 20 s, or 25 s in run 11.
+After run 11 I replaced one replica's machine, whose host had withheld 40%; its successor lost 2 to 30%. From run 13 on, the sources' and watchers' files were read before each run.
+These are all runs, in order. One more ended at its start, because I had left the generators under 50 s to derive their keys. Run 13 was meant for the archive, but I had sent `set-archive` before the registry ran.
+
+| | Run 11 | Run 12 | Run 13 | Run 14 | Run 15 | Run 16 | Run 17 |
+|---|---|---|---|---|---|---|---|
+| Packs go to | Replicas | Archive | Replicas | Archive | Replicas | Archive | Replicas |
+| Borrowers | 18,000 | 23,000 | 26,000 | 23,000 | 15,000 | 19,000 | 15,000 |
+| Time, less one window, s | 73.0 | 49.0 | 71.2 | 47.4 | 63.0 | 50.2 | 67.3 |
+| Claims a second | 27,397 | 40,816 | 28,097 | 42,215 | 31,748 | 39,869 | 29,730 |
+| Members a second | 4.2M | 6.2M | 4.3M | 6.5M | 4.9M | 6.1M | 4.5M |
+| Wrong claims, verdicts or balances | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Slowest refutation, s (at most 2) | 1.33 | 0.72 | 1.16 | 0.79 | 0.95 | 0.70 | 0.92 |
+| The killed replica serves after it answers, s (10) | 4.2 | 5.5 | 6.0 | 6.2 | 7.3 | 7.3 | **14.3** |
+| Longest other outage, s (10) | 1.1 | 0 | 9.6 | 0 | 1.0 | 3.1 | 0 |
+| Largest lag of a watcher, s (5) | 2.0 | **6.3** | 1.8 | 1.4 | 2.1 | 1.6 | 1.3 |
+| **Counts as capacity** | Yes | No | Yes | Yes | Yes | Yes | No |
+| Times the limit | 2.8 | 2.6 | 2.7 | 2.5 | 2.4 | 2.6 | 2.6 |
+| The archive's longest lag, s (5; not a check) | | 2 | | 3 | | **14** | |
+| Worst share that a replica's host withheld, % | 40 | 5 | 30 | 15 | 15 | 21 | 16 |
+| Replicas' CPU µs a claim | 569 | 439 | 597 | 452 | 522 | 481 | 520 |
+
+With packs on the replicas, one run of four reached 30,000, and one failed a check. Through the archive, 39,900 and 42,200 passed, against 50,000; over 99% of the pack bytes went there.
+The limit is the third round's: 26 s for a replica's disk or link, and 19 s for the leader's link now that the archive has six. The third round had other hosts, so the two rounds are no alternating comparison.
+
+| Phase, p50; p99 in ms | Run 15 | Run 14 | Run 14: half; 90%; all of the generators had finished, s |
+|---|---|---|---|
+| Plan | 56; 461 | 58; 453 | 45.6; 45.6; 45.8 |
+| Prove | 33; 388 | 38; 549 | 45.6; 45.7; 45.9 |
+| Omission check | 56; 462 | 58; 470 | 45.8; 46.0; 46.1 |
+| Upload, verify and commit | 159; 1,013 | 160; 1,334 | 46.0; 46.0; 46.8 |
+| Sweep | 511; 1,394 | 477; 1,209 | 46.0; 46.1; 46.8 |
+| Refute | 175; 558 | 159; 481 | 45.9; 46.0; 46.4 |
+| Settle, beyond the window | 628; 1,571 | 684; 1,763 | 56.4; 56.6; 57.4 |
+| Verdict | 48; 497 | 52; 734 | 56.5; 56.7; 57.4 |
+
+The tail is 0.8 s in run 14 and 2.0 s in run 15, in which one generator lost 65% of its time to its host. Every backlog drained: the missing packs of a returned replica within 6 s, or 15 s in run 17.
+
+| Role in run 15; run 14 | Computing, % | Sending | Disk wait | Stolen: mean (worst) | Waiting | MB/s in, out | CPU µs a claim | Target |
+|---|---|---|---|---|---|---|---|---|
+| Replicas | 31; 37 | 28; 24 | 2; 1 | 6 (15); 7 (15) | 33; 32 | 208, 52; 104, 71 | 522; 452 | 350 |
+| Sources | 15; 18 | 8; 8 | 0 | 13 (39); 11 (38) | 65; 63 | 13, 80; 18, 107 | 686; 637 | 300 |
+| Gateways | 15; 19 | 14; 15 | 0 | 9 (26); 9 (22) | 62; 58 | 117, 100; 154, 65 | 443; 415 | 200 |
+| Watchers | 17; 21 | 6; 5 | 0 | 8 (20); 5 (19) | 70; 68 | 22, 1; 28, 1 | 720; 651 | 120 |
+| Generators | 24; 29 | 16; 20 | 0 | 25 (65); 16 (36) | 36; 35 | 121, 140; 160, 186 | 727; 680 | 150 |
+| SeaweedFS, run 14 | 15 in all | | 1 | 4 (10) | 80 | 37, 8 | About 190, with the tunnels | |
+
+### What stands in the way
+
+Run 14 sealed these thousands of claims a second:
+
+| Seconds | 5 to 13 | 14 to 19 | 20 to 29: the leader is down | 30 to 37: it returns | 41 to 44 |
+|---|---|---|---|---|---|
+| Rate | 54 to 71 | 39 to 44 | 17 to 41 | 15 to 47 | 61 to 64 |
+
+1. **The crash costs about 9 s of 47.** Its 18 s sealed 27,000 claims a second, and the other 28 s about 54,000. Four replicas answer the reads of five, and the leader then [limits the log](catch-up.md#the-log) so that the fifth returns in time.
+   Without that limit the third round's returns took up to 13.8 s.
+2. **Settlements and verdicts take a third of the rate.** They begin one window after the first seal, and the rate then fell from 68,000 to 42,000 before any fault. The last 10 s of claims are settled after the timed part,
+   so a longer book would be slower than this one.
+3. **Apply is busy for half of the run,** 21 to 30 s on the replicas that stayed up, which is 10.5 to 15 µs a claim with its settlement. At 50,000 a second that leaves a returning replica too little to catch up in 10 s.
+4. **A slow machine's return still fails.** In run 17 the killed leader needed 7.5 s for the log's copy and 6.7 s for the rest of its apply. In run 15 its apply had taken 37 s, against 17 to 21 s on the others, and the limit assumes that an absent replica
+   is as fast as the leader.
+5. **A slow replica keeps the archive's upload.** In run 16 the uploading replica fell behind the log and left service for 3 s, and the archive's lag rose to 14 s before it recovered. No other replica took over in that time.
+6. **Cold indexes.** In run 12 the watchers read about 100 MB/s from their disks, and one machine was 6.3 s behind in the seventh second. With the files read beforehand, none was over 2.2 s behind.
+
+Wrong guess: that more borrowers would raise the rate with packs on the replicas. With 26,000 a seal took twice as long as with 15,000, and each of the four other replicas left service for a while.
