@@ -216,7 +216,8 @@ Run 14 sealed these thousands of claims a second:
 3. **Apply is busy for half of the run,** 21 to 30 s on the replicas that stayed up, which is 10.5 to 15 µs a claim with its settlement. At 50,000 a second that leaves a returning replica too little to catch up in 10 s.
 4. **A slow machine's return still fails.** In run 17 the killed leader needed 7.5 s for the log's copy and 6.7 s for the rest of its apply. In run 15 its apply had taken 37 s, against 17 to 21 s on the others, and the limit assumes that an absent replica
    is as fast as the leader.
-5. **A slow replica keeps the archive's upload.** In run 16 the uploading replica fell behind the log and left service for 3 s, and the archive's lag rose to 14 s before it recovered. No other replica took over in that time.
+5. **A slow replica keeps the archive's upload.** In run 16 the archive's lag rose from the first seconds, on the uploading replica whose host withheld 21%. It gives up the upload only once it leaves service, which it did in the
+   11th second. Another took over in the 13th, and the lag reached 14 s before that one had sent the backlog. I did not trace whether the first one's apply, link or read-back of packs delayed it.
 6. **Cold indexes.** In run 12 the watchers read about 100 MB/s from their disks, and one machine was 6.3 s behind in the seventh second. With the files read beforehand, none was over 2.2 s behind.
 
 Wrong guess: that more borrowers would raise the rate with packs on the replicas. With 26,000 a seal took twice as long as with 15,000, and each of the four other replicas left service for a while.
