@@ -84,3 +84,14 @@ Even free refutations would not reach the target on 32 cores. It needs separate 
 |---|---|
 | A backup sizes its list of false claims once, and copies none that the feed announces | A check in the replay of a crash takes 1.58 µs in place of 1.73 (one pair of runs) |
 | A replica shares a won settlement from the result, without reading it again | That read was 13% of the samples in multiplexed `Refute` and `GetClaim` calls |
+
+## Without a relay
+
+One run of c21225ae on a quiet machine of 32 cores without AVX-512, with the same 12 s of load and retry timeout. It had two gateways, but `relays_sweep` was not set, so the watchers took the feed from the replicas. Nothing alternated with it.
+
+| Refuted a second | Sealed a second | Sent for each refutation | Median; slowest, s | Clock, % | Violations |
+|---|---|---|---|---|---|
+| 6,690 | 9,291 | 1.57 | 0.4; 1.12 | 99 | 0 |
+
+The first figure is all 80,266 refutations divided by 12 s. It includes claims that were sealed after those 12 s; 60% of the sealed rate is 5,570.
+The run used 27.9 cores. A claim took 1,102 µs in the replicas, 909 in the watchers, 439 in the gateways, 300 in the generator and 256 in the source.

@@ -1,9 +1,11 @@
 # The whole book on one machine
 
-Both targets for one machine are missed: `end-to-end` reaches 6,882 to 8,041 claims a second of 10,000, and `full-book` 7,749 and 10,025 of 20,000. No run had a violation.
+Both targets for one machine are missed: in the [second measurement](#second-measurement), `end-to-end` reaches 8,567 to 8,909 claims a second of 10,000, and `full-book` 10,181 and 10,828 of 20,000. No completed run had a violation.
 All runs are from a quiet machine of 32 cores (AMD EPYC, virtual, 128 GiB). Its host had other tenants, so the tables give the time for which its cores waited for the host's.
 
-## `end-to-end`
+## First measurement
+
+### `end-to-end`
 
 ```sh
 scripts/build-harness && bin/bcr source build --data-dir chain --preset medium
@@ -23,7 +25,7 @@ The runs alternated in this order, without warm-up. The median rate rose 3.5 tim
 
 The last run used 27 cores. At its 3,299 µs a claim, 32 cores allow 9,700 claims a second, so more than its 512 borrowers would not reach the target either.
 
-## `full-book`
+### `full-book`
 
 ```sh
 scripts/build-harness
@@ -68,7 +70,7 @@ bin/bcr-harness book run workloads/full-book.json --source-dir /dev/shm/chain --
 | 300 watchers | 60 | 642 | 532 |
 | Sum | 335 | 3,560 | 2,940 |
 
-## The limit, and what stands in the way
+### The limit, and what stands in the way
 
 The limit is the sum of the rooflines that the design estimated for each role: 335 µs for each of 2M claims on 32 cores is 21 s. It counts only CPU time.
 
@@ -77,3 +79,70 @@ and 9% idle. There is no long tail: the last tenth of the seals took a tenth of 
 
 20,000 claims a second allow 1,600 µs a claim. Source, client and watchers take 1,901 without any replica, so no single role's gain suffices: the sum must fall by 46%.
 The source is furthest from its roofline, at 15 times; the others are at 7 to 9. These runs took no profiles.
+
+## Second measurement
+
+The commands are the same. Each workload ran on a fresh machine of the same size, without AVX-512. These runs did not alternate with the first measurement's commits, so a difference between the two includes that of the machines.
+
+### `end-to-end`
+
+Each commit built its own chain, because the table format changed. The runs alternated in this order, without warm-up. The median rate is 4.0 times that of a05afb7.
+
+| Commit | Claims/s (lower of sealed and settled) | Settled/s | Slowest refutation, ms | p99 of seal; verdict, ms | CPU µs a claim: replicas; source; generator; watchers | Cores used | Wait for the host, core-seconds |
+|---|---|---|---|---|---|---|---|
+| a05afb7 | 2,202 | 2,402 | 310 | 1,391; 169 | 8,051; 1,582; 1,274; 1,267 | 27.6 | 53 |
+| c21225ae | 8,567 | 8,664 | 165 | 100; 34 | 1,409; 604; 544; 381 | 25.7 | 35 |
+| a05afb7 | 2,165 | 2,385 | 351 | 1,341; 166 | 8,096; 1,585; 1,331; 1,342 | 27.5 | 66 |
+| c21225ae | 8,909 | 8,996 | 137 | 96; 31 | 1,377; 595; 531; 374 | 26.2 | 6 |
+| a05afb7 | 2,271 | 2,492 | 410 | 1,342; 162 | 8,151; 1,555; 1,256; 1,314 | 28.8 | 5 |
+| c21225ae | 8,886 | 9,090 | 167 | 99; 32 | 1,381; 610; 538; 381 | 26.4 | At most 7 |
+
+A claim takes 2,877 to 2,938 µs, against 3,299 in the best earlier run. The replicas account for three quarters of that difference. At this cost 32 cores allow about 11,000 claims a second,
+so CPU time alone no longer excludes the target. The 512 closed-loop borrowers leave 6 cores unused. No run had more borrowers.
+
+### `full-book`
+
+- The commit is f6d783bf, again with 4,096 borrowers and the chain in tmpfs. The build, the plan and the chain took 838 s, the last two concurrently. Starting the cluster took 95 and 65 s, and the check 16 s.
+- A third run has no result. The measurement's own deadline cancelled it after 263 s, start included, while it was still sending. The complete runs took 326 and 308 s.
+- The times of half and 90% of the seals were not recorded, so the long tail is not measured. The report's `finish_ms` counts generators, and there is one; those times have to be derived from its `timeline`.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Time for 2M claims, s; times the limit | 185; 8.8 | 196; 9.4 |
+| Claims a second | 10,828 | 10,181 |
+| Violations, including capacity checks | 0 | 0 |
+| All sealed; last verdict, s | 184; 195 | 196; 206 |
+| Killed leader: down; answering; in service, s | 66; 82; 91 | 72; 86; 95 |
+| Largest lag of a watcher, s | 1.0 | 1.0 |
+| Wait for the host, core-seconds | 50 | 202 |
+| `/proc/stat` until the last verdict, %: user; kernel and interrupts; disk wait; idle; steal | 72; 13; 2; 13; 0 | 71; 10; 3; 14; 3 |
+
+| Phase: p50; p99; maximum, ms | Run 1 | Run 2 |
+|---|---|---|
+| Plan | 56; 243; 1,053 | 63; 253; 1,391 |
+| Prove | 37; 506; 2,101 | 43; 423; 1,769 |
+| Omission check | 57; 244; 1,226 | 64; 252; 1,153 |
+| Upload, verify and commit | 118; 886; 3,744 | 128; 809; 3,746 |
+| The whole seal | 337; 1,040; 3,861 | 362; 998; 3,802 |
+| Sweep | 402; 754; 1,081 | 425; 753; 1,182 |
+| Refute | 117; 360; 613 | 132; 366; 909 |
+| Settle | 631; 1,225; 1,580 | 638; 1,655; 1,779 |
+| Verdict | 61; 279; 785 | 72; 276; 693 |
+
+| CPU time a claim, µs | Roofline | Best earlier run | Run 1 | Run 2 |
+|---|---|---|---|---|
+| Source | 62 | 950 | 605 | 620 |
+| Client, with the generator | 64 | 419 | 461 | 478 |
+| Five replicas, with the verification that gateways would do | 41 + 108 | 1,039 | 1,066 | 1,087 |
+| 300 watchers | 60 | 532 | 484 | 514 |
+| Sum | 335 | 2,940 | 2,616 | 2,699 |
+
+### The limit, and what stands in the way
+
+The limit is still 21 s, and the processors still set the time: run 1's CPU time alone is 163 s of 32 cores. The idle share includes the last 10 s, in which claims only wait for their window to end.
+
+The gain is the source's. Its CPU time fell by 36%, and the seal's p99 from over 4 s to 1 s; most of that p99 is now in the upload and commit. The median seal rose from 0.23 to 0.35 s.
+The replicas' gain in `end-to-end` does not appear here, and the client is 10 to 14% above its best earlier run.
+
+20,000 claims a second allow 1,600 µs a claim, so the sum must fall by another 39%. Source, client and watchers take 1,550 without any replica, and every role is at 7 to 10 times its roofline.
+No single role's gain suffices. These runs took no profiles.
