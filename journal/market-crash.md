@@ -87,7 +87,7 @@ Even free refutations would not reach the target on 32 cores. It needs separate 
 
 ## Without a relay
 
-One run of c21225ae on a quiet machine of 32 cores without AVX-512, with the same 12 s of load and retry timeout. It had two gateways, but `relays_sweep` was not set, so the watchers took the feed from the replicas. Nothing alternated with it.
+One run of c21225ae on a quiet machine of 32 cores without AVX-512, with the same 12 s of load and retry timeout. It had two gateways, but `relay_sweep` was not set, so the watchers took the feed from the replicas. Nothing alternated with it.
 
 | Refuted a second | Sealed a second | Sent for each refutation | Median; slowest, s | Clock, % | Violations |
 |---|---|---|---|---|---|
