@@ -78,13 +78,43 @@ Each history was checked by the run, and again by `bcr-harness check`.
 | `faults` | 73002 | f6d783bf | 20 | 86,834 | 333,719 | 0 |
 | `late-evidence` | 73003 | f6d783bf | 0 | 679,521 | 2,305,001 | 0 |
 | `archive-damage` | 73004 | fa725b4e | 3 | 220,080 | 753,996 | 0 |
+| `faults-snapshots` | 73005 | fa725b4e | 13 | 103,291 | 264,350 | 0 |
+| `host-faults` | 73006 | ca908e28 | 3 | 149,315 | 408,254 | 0 |
+| `archive-outages` | 73007 | 517f372a | 4 | 230,148 | 780,687 | 0 |
+| `faults`, small limits | 73008 | 517f372a | 15 | 85,623 | 315,172 | 0 |
+| `archive-random-faults` | 73009 | 517f372a | 16 | 145,456 | 509,523 | 0 |
+| `watchers-faulty` | 73010 | 402edbd1 | 0 | 85,293 | 230,076 | 0 |
+| `faults` | 73011 | 402edbd1 | 19 | 94,606 | 299,068 | 0 |
+| `late-evidence` | 73012 | 402edbd1 | 0 | 686,249 | 2,313,999 | 0 |
+| `archive-damage` | 73013 | a28b670a | 3 | 219,153 | 753,426 | 0 |
+| `archive-random-faults` | 74001 | a28b670a | 25 | 144,043 | 507,959 | 0 |
+| `archive-random-faults`, small limits | 74101 | a28b670a | 22 | 218,088 | 501,534 | 0 |
+| `host-faults` | 74201 | a28b670a | 2 | 147,015 | 412,011 | 0 |
+| `faults`, small limits | 74002 | a28b670a | 23 | 145,096 | 322,214 | 0 |
+| `faults` | 74102 | a28b670a | 21 | 83,929 | 320,178 | 0 |
+| `faults-snapshots` | 73014 | a28b670a | 22 | 100,670 | 256,834 | 0 |
+| `faults`, small limits | 74003 | a28b670a | 20 | 84,571 | 319,797 | 0 |
+| `faults` | 74103 | a28b670a | 19 | 173,140 | 263,029 | 0 |
+| `archive-outages` | 74202 | a28b670a | 4 | 232,932 | 779,412 | 0 |
+| `host-faults` | 73015 | a28b670a | 2 | 146,729 | 410,679 | 0 |
+| `archive-outages` | 73016 | a28b670a | 4 | 237,451 | 785,876 | 0 |
 
-These 10 runs have 124 faults, over 1,699,868 records and 5,815,597 conditions.
+These 30 runs have 361 faults, over 5,212,666 records and 16,569,675 conditions.
 
 - Seed 71003 exceeded the minute that a fault may take. Two added replicas applied the log steadily, for 9 and 21 s, while three clusters shared four cores. No promise was violated.
 - Seed 72012 could not read some packs at its end. The harness had kept their damage after its fault, which 079e69e3 fixes. That change is as strict: it only stops a fault that has ended from damaging further objects.
 - `watchers-faulty` needs more than four cores for 300 processes. I ended seed 71004, and with it 72014, without a result. The listed runs have 20 watchers, of which 18 are faulty, and 200 claims a second.
   `host-faults` ran for 100 s at 200 claims a second.
+
+402edbd1 and a28b670a have the same code, which is the final one. Its 15 runs have 186 faults, 2,798,965 records and no violation. The directed runs and the upgrade used earlier commits, from e8fc5e03 to fa725b4e.
+
+## Earlier bugs
+
+Of the 98 reproductions of earlier bugs, 90 pass on 402edbd1, now including the restart while two of five replicas are down. Six of those needed a change: two for the policy's date, two for a file name,
+one for `--max-age`, and one for the amount of late evidence. One was repeated after `nft` was installed. One shows the known issue that a source takes a refutation's reward.
+[The same seven](promise-check-apply-and-packs.md#earlier-bugs) as before no longer reach their trigger, and the tests that cover them pass.
+
+A first, partial pass on f6d783bf had two further failures in the setup. One found its port taken, and the other got no checkpoint at the same time, which I did not trace. Both passed on other ports.
 
 ## Findings
 
