@@ -62,6 +62,13 @@ func checkResponse(request, response any) error {
 		if message.GetContext() == nil {
 			return newMissingFieldError("context")
 		}
+		for _, planned := range message.GetRanges() {
+			if listed := planned.GetRequiredMembers(); listed != nil {
+				if err := checkResponse(nil, listed); err != nil {
+					return err
+				}
+			}
+		}
 	case *bcrv1.ListRequiredMembersResponse:
 		if message.EventCount == nil {
 			return newMissingFieldError("event_count")

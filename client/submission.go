@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -16,6 +17,9 @@ type submission struct {
 	signing             signingContext
 	mayOmitProvenEvents bool
 	firstUnseenSequence uint64
+	eventVersion        uint32
+	// signature is set by signAndSeal, with the statement's Authorization.
+	signature string
 }
 
 // SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed. The caller vouches for its
@@ -25,10 +29,10 @@ func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, proven
 	if err != nil {
 		return nil, err
 	}
-	return a.signAndSeal(ctx, submission{statement: statement, provenMembers: provenMembers, signing: signing, mayOmitProvenEvents: true})
+	return a.signAndSeal(ctx, &submission{statement: statement, provenMembers: provenMembers, signing: signing, mayOmitProvenEvents: true})
 }
 
-func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.SubmitClaimResponse, error) {
+func (a *Account) signAndSeal(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
 	var err error
 	if prepared.statement.Authorization, err = a.newAuthorization(ctx, prepared.signing); err != nil {
 		return nil, err
@@ -42,24 +46,29 @@ func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.
 	if err != nil {
 		return nil, err
 	}
+	prepared.signature = signature.Hex()
+	return a.client.sealSignedClaim(ctx, prepared)
+}
+
+func (c *Client) sealSignedClaim(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
 	sendCount := 0
 	return sendUntilKnown(ctx, "claim "+prepared.statement.ID().Hex(), func() (*bcrv1.SubmitClaimResponse, error) {
 		if sendCount++; sendCount > 1 && !prepared.mayOmitProvenEvents {
-			if err := a.client.checkResend(ctx, &prepared); err != nil {
+			if err := c.checkResend(ctx, prepared); err != nil {
 				return nil, err
 			}
 		}
-		return a.client.submitUnlessUnfrozen(ctx, &prepared, signature.Hex())
+		return c.submitUnlessUnfrozen(ctx, prepared)
 	})
 }
 
 // submitUnlessUnfrozen binds the claim to an attestor epoch. It follows a rotation, which replaces no block, but no unfreeze.
-func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission, signature string) (*bcrv1.SubmitClaimResponse, error) {
+func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
 	preparedEpoch := prepared.signing.GetAttestorEpoch()
 	for checkpointEpoch := prepared.signing.GetCheckpointEpoch(); ; {
 		seal, refusal := c.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
-			Claim: prepared.statement.ToEncodedProto(), Signature: signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
-			FirstUnseenSequence: prepared.firstUnseenSequence,
+			Claim: prepared.statement.ToEncodedProto(), Signature: prepared.signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
+			FirstUnseenSequence: prepared.firstUnseenSequence, EventVersion: prepared.eventVersion,
 		})
 		if apierror.ReasonOf(refusal) != apierror.FailedPrecondition {
 			return seal, refusal
@@ -75,11 +84,11 @@ func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission,
 // checkResend returns an error if the claim is not sealed, and omits an event that was proven after its signature. No error
 // is conclusive, because an earlier attempt may still be in flight.
 func (c *Client) checkResend(ctx context.Context, prepared *submission) error {
-	hasOmission, err := c.detectOmission(ctx, &prepared.statement.Scope, prepared.provenMembers)
-	if hasOmission {
+	err := c.checkOmission(ctx, prepared)
+	if errors.Is(err, errOmission) {
 		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.statement.ID().Hex()})
 		if apierror.ReasonOf(err) == apierror.NotFound {
-			return apierror.New(apierror.FailedPrecondition, "the claim omits an event which the registry already holds, so it was not resent")
+			return apierror.New(apierror.FailedPrecondition, "%v, so it was not resent", errOmission)
 		}
 	}
 	if err != nil && !apierror.IsRetryable(err) {

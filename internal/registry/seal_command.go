@@ -36,6 +36,8 @@ type Seal struct {
 	AbsentAtIndex CommitIndex
 	// FirstUnseenSequence is that of the request. It is 0 for an unconditional seal.
 	FirstUnseenSequence Sequence
+	// EventVersion is that of the request, or 0.
+	EventVersion EventVersion
 	// BodyOffset and BodySize locate the body of a claim with members in the pack of its batch.
 	BodyOffset, BodySize uint32
 }
@@ -116,7 +118,7 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 		message := &registrypb.Seal{
 			Claim: buildRecord(seal), ContextIndex: uint32(contextIndex), IsAllWallet: seal.Claim.IsAllWallet(),
 			Positions: seal.Members.Positions, Events: seal.packEvents(),
-			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence),
+			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence), EventVersion: uint32(seal.EventVersion),
 		}
 		message.Claim.Signature, message.Claim.BodyOffset, message.Claim.BodySize = seal.Signature[:], seal.BodyOffset, seal.BodySize
 		if subject := seal.Claim.Subject; subject != nil && *subject == seal.Claim.Account {

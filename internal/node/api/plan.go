@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/verdict"
@@ -36,10 +37,17 @@ func (s *readService) preparePlan(request *bcrv1.PlanClaimsRequest) (preparedRea
 			if err != nil {
 				return nil, err
 			}
-			return s.verdicts.PlanClaims(ctx, view, &verdict.PlanRequest{
+			plan, err := s.verdicts.PlanClaims(ctx, view, &verdict.PlanRequest{
 				PlanClaimsRequest: request, Subject: wallet, Claimant: account, Required: policy,
 				ReserveMemory: func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) },
 			}, now)
+			if err == nil && request.GetListsRequiredMembers() && len(plan.GetRanges()) > 0 {
+				first := plan.GetRanges()[0] // Its seal changes the event version, so a list for a later range would be outdated.
+				first.RequiredMembers, err = s.describeRequiredMembers(ctx, view, &claim.Scope{
+					Subject: &wallet, Filter: policy.Filter, FromHeight: first.GetFromHeight(), ThroughHeight: first.GetThroughHeight(),
+				})
+			}
+			return plan, err
 		})
 		if err == nil {
 			response.CommitIndex, response.Context = uint64(view.CommitIndex()), s.describeSigningContext(view)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -24,7 +25,7 @@ func (s *readService) prepareRequiredMembers(request *bcrv1.ListRequiredMembersR
 		return nil, apierror.New(apierror.InvalidArgument, "scope.subject is required, because the registry indexes events by wallet")
 	}
 	return func(ctx context.Context, view *registry.View, _ time.Time) (proto.Message, error) {
-		positions, err := runEvaluation(ctx, func(ctx context.Context) ([]claim.Bound, error) {
+		return runEvaluation(ctx, func(ctx context.Context) (*bcrv1.ListRequiredMembersResponse, error) {
 			scope, err := claim.ScopeFromProto(request.GetScope()) // A filter of 2 KB can take milliseconds to expand.
 			if err != nil {
 				return nil, err
@@ -32,19 +33,24 @@ func (s *readService) prepareRequiredMembers(request *bcrv1.ListRequiredMembersR
 			if err := scope.CheckAttested(view.Source(), ledger.MaxHeight); err != nil {
 				return nil, err
 			}
-			reserveMemory := func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) }
-			if err := reserveMemory(len(scope.Filter.Terms()) * bytesPerFilterTerm); err != nil {
+			if err := admission.ReserveMemory(ctx, len(scope.Filter.Terms())*bytesPerFilterTerm); err != nil {
 				return nil, err
 			}
-			return s.verdicts.ListRequiredMembers(ctx, view, &scope, reserveMemory)
+			return s.describeRequiredMembers(ctx, view, &scope)
 		})
-		response := &bcrv1.ListRequiredMembersResponse{
-			CommitIndex: uint64(view.CommitIndex()), EventCount: new(uint32(len(positions))),
-			Heights: make([]uint64, len(positions)), LogIndexes: make([]uint32, len(positions)),
-		}
-		for i, position := range positions {
-			response.Heights[i], response.LogIndexes[i] = position.Height, position.LogIndex
-		}
-		return response, err
 	}, nil
+}
+
+// describeRequiredMembers must run within runEvaluation. scope has a subject.
+func (s *readService) describeRequiredMembers(ctx context.Context, view *registry.View, scope *claim.Scope) (*bcrv1.ListRequiredMembersResponse, error) {
+	positions, listErr := s.verdicts.ListRequiredMembers(ctx, view, scope, func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) })
+	version, versionErr := view.GetEventVersion(*scope.Subject)
+	response := &bcrv1.ListRequiredMembersResponse{
+		CommitIndex: uint64(view.CommitIndex()), EventCount: new(uint32(len(positions))), EventVersion: uint32(version),
+		Heights: make([]uint64, len(positions)), LogIndexes: make([]uint32, len(positions)),
+	}
+	for i, position := range positions {
+		response.Heights[i], response.LogIndexes[i] = position.Height, position.LogIndex
+	}
+	return response, cmp.Or(listErr, versionErr)
 }

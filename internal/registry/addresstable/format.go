@@ -22,7 +22,12 @@ type Row struct {
 	TopicFilter         uint64
 	UngroupedCount      uint32
 	HasLoss             bool
+	// MatchCount is below MatchCountModulus.
+	MatchCount uint32
 }
+
+// MatchCountModulus lets Row.MatchCount share a word with two other fields.
+const MatchCountModulus = 1 << 31
 
 const (
 	rowWordCount = 5
@@ -31,7 +36,7 @@ const (
 )
 
 func (r *Row) packWords() [rowWordCount]uint64 {
-	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount)}
+	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount) | uint64(r.MatchCount)<<33}
 	if r.HasLoss {
 		words[rowWordCount-1] |= 1 << 32
 	}
@@ -39,12 +44,13 @@ func (r *Row) packWords() [rowWordCount]uint64 {
 }
 
 func unpackRow(words [rowWordCount]uint64) Row {
-	return Row{words[0], words[1], words[2], words[3], uint32(words[4]), words[4]>>32 != 0}
+	return Row{words[0], words[1], words[2], words[3], uint32(words[4]), words[4]>>32&1 != 0, uint32(words[4] >> 33)}
 }
 
 func (r *Row) appendEncoded(dst []byte) []byte {
 	message := registrypb.AddressRow{
 		Available: r.Available, Escrowed: r.Escrowed, LastSequence: r.LastSequence, TopicFilter: r.TopicFilter, UngroupedCount: r.UngroupedCount, HasLoss: r.HasLoss,
+		MatchCount: r.MatchCount,
 	}
 	// Through registrypb.AppendEncoded, message would be allocated.
 	dst = slices.Grow(dst, maxRowBytes)
@@ -57,7 +63,7 @@ func decodeRow(value []byte) (Row, error) {
 	if err := message.UnmarshalVTUnsafe(value); err != nil {
 		return Row{}, fmt.Errorf("%w: row %x of the address table: %w", failstop.ErrCorrupt, value, err)
 	}
-	return Row{message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, message.UngroupedCount, message.HasLoss}, nil
+	return Row{message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, message.UngroupedCount, message.HasLoss, message.MatchCount}, nil
 }
 
 func makeBaseKey(dst []byte, address common.Address) []byte {

@@ -742,8 +742,9 @@ type Seal struct {
 	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	// A commit index at which the claim id had no stored result.
 	AbsentAtIndex uint64 `protobuf:"varint,8,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
-	// That of SubmitClaimRequest.
+	// These two are those of SubmitClaimRequest.
 	FirstUnseenSequence uint64 `protobuf:"varint,9,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
+	EventVersion        uint32 `protobuf:"varint,10,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -830,6 +831,13 @@ func (x *Seal) GetAbsentAtIndex() uint64 {
 func (x *Seal) GetFirstUnseenSequence() uint64 {
 	if x != nil {
 		return x.FirstUnseenSequence
+	}
+	return 0
+}
+
+func (x *Seal) GetEventVersion() uint32 {
+	if x != nil {
+		return x.EventVersion
 	}
 	return 0
 }
@@ -1532,7 +1540,7 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x10keep_until_index\x18\x03 \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12/\n" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12#\n" +
-	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xc6\x02\n" +
+	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xeb\x02\n" +
 	"\x04Seal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12#\n" +
 	"\rcontext_index\x18\x02 \x01(\rR\fcontextIndex\x12,\n" +
@@ -1541,7 +1549,9 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\tpositions\x18\x05 \x01(\fR\tpositions\x12\x16\n" +
 	"\x06events\x18\a \x03(\fR\x06events\x12&\n" +
 	"\x0fabsent_at_index\x18\b \x01(\x04R\rabsentAtIndex\x122\n" +
-	"\x15first_unseen_sequence\x18\t \x01(\x04R\x13firstUnseenSequence\"\xe2\x04\n" +
+	"\x15first_unseen_sequence\x18\t \x01(\x04R\x13firstUnseenSequence\x12#\n" +
+	"\revent_version\x18\n" +
+	" \x01(\rR\feventVersion\"\xe2\x04\n" +
 	"\n" +
 	"SingleSeal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +

@@ -248,6 +248,11 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EventVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FirstUnseenSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnseenSequence))
 		i--
@@ -488,6 +493,9 @@ func (m *Seal) SizeVT() (n int) {
 	}
 	if m.FirstUnseenSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnseenSequence))
+	}
+	if m.EventVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EventVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1309,6 +1317,25 @@ func (m *Seal) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstUnseenSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventVersion", wireType)
+			}
+			m.EventVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

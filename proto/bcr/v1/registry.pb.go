@@ -445,8 +445,11 @@ type SubmitClaimRequest struct {
 	// If set, the seal is conditional. It gets REASON_SUPERSEDED if a conditional seal of the same account, subject and filter
 	// has this sequence or a later one. Set it to the claim_count of your PlanClaims, plus 1.
 	FirstUnseenSequence uint64 `protobuf:"varint,5,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, the claim gets REASON_EVENTS_CHANGED unless its subject still has this event_version. So the read of the required
+	// members need not follow the call of the source.
+	EventVersion  uint32 `protobuf:"varint,6,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitClaimRequest) Reset() {
@@ -510,6 +513,13 @@ func (x *SubmitClaimRequest) GetAttestorEpoch() uint64 {
 func (x *SubmitClaimRequest) GetFirstUnseenSequence() uint64 {
 	if x != nil {
 		return x.FirstUnseenSequence
+	}
+	return 0
+}
+
+func (x *SubmitClaimRequest) GetEventVersion() uint32 {
+	if x != nil {
+		return x.EventVersion
 	}
 	return 0
 }
@@ -3800,9 +3810,11 @@ type PlanClaimsRequest struct {
 	// If set, only the claims on the wallet count, and no series.
 	IgnoresSeries bool `protobuf:"varint,9,opt,name=ignores_series,json=ignoresSeries,proto3" json:"ignores_series,omitempty"`
 	// If set, no range spans a proven event between two gaps.
-	SpansNoEvent  bool `protobuf:"varint,10,opt,name=spans_no_event,json=spansNoEvent,proto3" json:"spans_no_event,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpansNoEvent bool `protobuf:"varint,10,opt,name=spans_no_event,json=spansNoEvent,proto3" json:"spans_no_event,omitempty"`
+	// If set, the first range has required_members.
+	ListsRequiredMembers bool `protobuf:"varint,11,opt,name=lists_required_members,json=listsRequiredMembers,proto3" json:"lists_required_members,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PlanClaimsRequest) Reset() {
@@ -3905,6 +3917,13 @@ func (x *PlanClaimsRequest) GetSpansNoEvent() bool {
 	return false
 }
 
+func (x *PlanClaimsRequest) GetListsRequiredMembers() bool {
+	if x != nil {
+		return x.ListsRequiredMembers
+	}
+	return false
+}
+
 // PlannedRange is the heights of one claim, or of several if the source splits it. It spans several gaps if the proven events
 // between them do not raise its bond.
 type PlannedRange struct {
@@ -3914,8 +3933,10 @@ type PlannedRange struct {
 	// If the first claim of this range would have fewer members, skip this range and the later ones: they are a deferred renewal,
 	// and not the rest of a history that the source has split.
 	MinMemberCount uint32 `protobuf:"varint,3,opt,name=min_member_count,json=minMemberCount,proto3" json:"min_member_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What ListRequiredMembers returns for this range, in the state of the plan.
+	RequiredMembers *ListRequiredMembersResponse `protobuf:"bytes,4,opt,name=required_members,json=requiredMembers,proto3" json:"required_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlannedRange) Reset() {
@@ -3967,6 +3988,13 @@ func (x *PlannedRange) GetMinMemberCount() uint32 {
 		return x.MinMemberCount
 	}
 	return 0
+}
+
+func (x *PlannedRange) GetRequiredMembers() *ListRequiredMembersResponse {
+	if x != nil {
+		return x.RequiredMembers
+	}
+	return nil
 }
 
 // SigningContext is what a claim and its SubmitClaimRequest take from the registry.
@@ -4231,8 +4259,10 @@ type ListRequiredMembersResponse struct {
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	Heights     []uint64               `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
 	LogIndexes  []uint32               `protobuf:"varint,3,rep,packed,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty"`
-	// The length of each list. It is always present, and encoded last, so that a client detects a truncated response.
-	EventCount    *uint32 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3,oneof" json:"event_count,omitempty"`
+	// The length of each list. It is always present, and encoded after them, so that a client detects a truncated response.
+	EventCount *uint32 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3,oneof" json:"event_count,omitempty"`
+	// It changes whenever any event of the subject is proven, even once more. It is never 0.
+	EventVersion  uint32 `protobuf:"varint,5,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4291,6 +4321,13 @@ func (x *ListRequiredMembersResponse) GetLogIndexes() []uint32 {
 func (x *ListRequiredMembersResponse) GetEventCount() uint32 {
 	if x != nil && x.EventCount != nil {
 		return *x.EventCount
+	}
+	return 0
+}
+
+func (x *ListRequiredMembersResponse) GetEventVersion() uint32 {
+	if x != nil {
+		return x.EventVersion
 	}
 	return 0
 }
@@ -5537,13 +5574,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"CallResult\x12#\n" +
 	"\rrequest_index\x18\x01 \x01(\rR\frequestIndex\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xd9\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xfe\x01\n" +
 	"\x12SubmitClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\tR\tsignature\x12%\n" +
 	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12%\n" +
 	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\x122\n" +
-	"\x15first_unseen_sequence\x18\x05 \x01(\x04R\x13firstUnseenSequence\"\x97\x01\n" +
+	"\x15first_unseen_sequence\x18\x05 \x01(\x04R\x13firstUnseenSequence\x12#\n" +
+	"\revent_version\x18\x06 \x01(\rR\feventVersion\"\x97\x01\n" +
 	"\x13SubmitClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12\x1a\n" +
@@ -5790,7 +5828,7 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x0fGetGapsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x13.bcr.v1.HeightRangeR\x06ranges\x12;\n" +
-	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\x8c\x03\n" +
+	"\x10proven_positions\x18\x03 \x03(\v2\x10.bcr.v1.PositionR\x0fprovenPositions\"\xc2\x03\n" +
 	"\x11PlanClaimsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12\x18\n" +
@@ -5802,13 +5840,15 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\arenewal\x18\b \x01(\x0e2\x0f.bcr.v1.RenewalR\arenewal\x12%\n" +
 	"\x0eignores_series\x18\t \x01(\bR\rignoresSeries\x12$\n" +
 	"\x0espans_no_event\x18\n" +
-	" \x01(\bR\fspansNoEventB\x11\n" +
-	"\x0f_through_height\"\x80\x01\n" +
+	" \x01(\bR\fspansNoEvent\x124\n" +
+	"\x16lists_required_members\x18\v \x01(\bR\x14listsRequiredMembersB\x11\n" +
+	"\x0f_through_height\"\xd0\x01\n" +
 	"\fPlannedRange\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12%\n" +
 	"\x0ethrough_height\x18\x02 \x01(\x04R\rthroughHeight\x12(\n" +
-	"\x10min_member_count\x18\x03 \x01(\rR\x0eminMemberCount\"\xab\x02\n" +
+	"\x10min_member_count\x18\x03 \x01(\rR\x0eminMemberCount\x12N\n" +
+	"\x10required_members\x18\x04 \x01(\v2#.bcr.v1.ListRequiredMembersResponseR\x0frequiredMembers\"\xab\x02\n" +
 	"\x0eSigningContext\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\tR\n" +
 	"registryId\x12%\n" +
@@ -5830,14 +5870,15 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\acontext\x18\a \x01(\v2\x16.bcr.v1.SigningContextR\acontext\"x\n" +
 	"\x1aListRequiredMembersRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12#\n" +
-	"\x05scope\x18\x02 \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xb1\x01\n" +
+	"\x05scope\x18\x02 \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xd6\x01\n" +
 	"\x1bListRequiredMembersResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x18\n" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x1f\n" +
 	"\vlog_indexes\x18\x03 \x03(\rR\n" +
 	"logIndexes\x12$\n" +
 	"\vevent_count\x18\x04 \x01(\rH\x00R\n" +
-	"eventCount\x88\x01\x01B\x0e\n" +
+	"eventCount\x88\x01\x01\x12#\n" +
+	"\revent_version\x18\x05 \x01(\rR\feventVersionB\x0e\n" +
 	"\f_event_count\"\xc6\x01\n" +
 	"\x11GetHistoryRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
@@ -6186,107 +6227,108 @@ var file_bcr_v1_registry_proto_depIdxs = []int32{
 	3,   // 57: bcr.v1.PlanClaimsRequest.consistency:type_name -> bcr.v1.Consistency
 	98,  // 58: bcr.v1.PlanClaimsRequest.policy:type_name -> bcr.v1.Policy
 	0,   // 59: bcr.v1.PlanClaimsRequest.renewal:type_name -> bcr.v1.Renewal
-	90,  // 60: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
-	60,  // 61: bcr.v1.PlanClaimsResponse.ranges:type_name -> bcr.v1.PlannedRange
-	61,  // 62: bcr.v1.PlanClaimsResponse.context:type_name -> bcr.v1.SigningContext
-	3,   // 63: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
-	101, // 64: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
-	3,   // 65: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
-	98,  // 66: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
-	96,  // 67: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
-	1,   // 68: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
-	66,  // 69: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
-	100, // 70: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
-	3,   // 71: bcr.v1.GetSummariesRequest.consistency:type_name -> bcr.v1.Consistency
-	98,  // 72: bcr.v1.GetSummariesRequest.policy:type_name -> bcr.v1.Policy
-	102, // 73: bcr.v1.GetSummariesResponse.summaries:type_name -> bcr.v1.Summary
-	98,  // 74: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
-	103, // 75: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
-	104, // 76: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
-	96,  // 77: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
-	105, // 78: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
-	71,  // 79: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
-	2,   // 80: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
-	106, // 81: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
-	106, // 82: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
-	107, // 83: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
-	108, // 84: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
-	78,  // 85: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
-	7,   // 86: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
-	9,   // 87: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
-	11,  // 88: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
-	13,  // 89: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
-	15,  // 90: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
-	17,  // 91: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
-	19,  // 92: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
-	21,  // 93: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
-	23,  // 94: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
-	26,  // 95: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
-	29,  // 96: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
-	31,  // 97: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
-	33,  // 98: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
-	35,  // 99: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
-	37,  // 100: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
-	39,  // 101: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
-	41,  // 102: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
-	43,  // 103: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
-	47,  // 104: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
-	49,  // 105: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
-	51,  // 106: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
-	53,  // 107: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
-	55,  // 108: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
-	57,  // 109: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
-	59,  // 110: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
-	63,  // 111: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
-	65,  // 112: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
-	68,  // 113: bcr.v1.RegistryService.GetSummaries:input_type -> bcr.v1.GetSummariesRequest
-	73,  // 114: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
-	109, // 115: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
-	110, // 116: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
-	4,   // 117: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
-	75,  // 118: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
-	70,  // 119: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
-	77,  // 120: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
-	8,   // 121: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
-	10,  // 122: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
-	12,  // 123: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
-	14,  // 124: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
-	16,  // 125: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
-	18,  // 126: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
-	20,  // 127: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
-	22,  // 128: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
-	25,  // 129: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
-	27,  // 130: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
-	30,  // 131: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
-	32,  // 132: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
-	34,  // 133: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
-	36,  // 134: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
-	38,  // 135: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
-	40,  // 136: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
-	42,  // 137: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
-	46,  // 138: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
-	48,  // 139: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
-	50,  // 140: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
-	52,  // 141: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
-	54,  // 142: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
-	56,  // 143: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
-	58,  // 144: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
-	62,  // 145: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
-	64,  // 146: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
-	67,  // 147: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
-	69,  // 148: bcr.v1.RegistryService.GetSummaries:output_type -> bcr.v1.GetSummariesResponse
-	74,  // 149: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
-	111, // 150: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
-	112, // 151: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
-	5,   // 152: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
-	76,  // 153: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
-	72,  // 154: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
-	79,  // 155: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
-	121, // [121:156] is the sub-list for method output_type
-	86,  // [86:121] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	64,  // 60: bcr.v1.PlannedRange.required_members:type_name -> bcr.v1.ListRequiredMembersResponse
+	90,  // 61: bcr.v1.SigningContext.limits:type_name -> bcr.v1.Limits
+	60,  // 62: bcr.v1.PlanClaimsResponse.ranges:type_name -> bcr.v1.PlannedRange
+	61,  // 63: bcr.v1.PlanClaimsResponse.context:type_name -> bcr.v1.SigningContext
+	3,   // 64: bcr.v1.ListRequiredMembersRequest.consistency:type_name -> bcr.v1.Consistency
+	101, // 65: bcr.v1.ListRequiredMembersRequest.scope:type_name -> bcr.v1.Scope
+	3,   // 66: bcr.v1.GetHistoryRequest.consistency:type_name -> bcr.v1.Consistency
+	98,  // 67: bcr.v1.GetHistoryRequest.policy:type_name -> bcr.v1.Policy
+	96,  // 68: bcr.v1.HistoryEvent.event:type_name -> bcr.v1.Event
+	1,   // 69: bcr.v1.HistoryEvent.mark:type_name -> bcr.v1.EventMark
+	66,  // 70: bcr.v1.GetHistoryResponse.events:type_name -> bcr.v1.HistoryEvent
+	100, // 71: bcr.v1.GetHistoryResponse.complete_ranges:type_name -> bcr.v1.HeightRange
+	3,   // 72: bcr.v1.GetSummariesRequest.consistency:type_name -> bcr.v1.Consistency
+	98,  // 73: bcr.v1.GetSummariesRequest.policy:type_name -> bcr.v1.Policy
+	102, // 74: bcr.v1.GetSummariesResponse.summaries:type_name -> bcr.v1.Summary
+	98,  // 75: bcr.v1.StreamVerdictsRequest.policy:type_name -> bcr.v1.Policy
+	103, // 76: bcr.v1.VerdictChange.kind:type_name -> bcr.v1.VerdictKind
+	104, // 77: bcr.v1.VerdictChange.reason:type_name -> bcr.v1.VerdictReason
+	96,  // 78: bcr.v1.VerdictChange.event:type_name -> bcr.v1.Event
+	105, // 79: bcr.v1.VerdictChange.parts:type_name -> bcr.v1.VerdictPart
+	71,  // 80: bcr.v1.StreamVerdictsResponse.changes:type_name -> bcr.v1.VerdictChange
+	2,   // 81: bcr.v1.GetReplicaStatusResponse.role:type_name -> bcr.v1.ReplicaRole
+	106, // 82: bcr.v1.GetReplicaStatusResponse.voters:type_name -> bcr.v1.Replica
+	106, // 83: bcr.v1.GetReplicaStatusResponse.learners:type_name -> bcr.v1.Replica
+	107, // 84: bcr.v1.StreamDecisionsRequest.from:type_name -> bcr.v1.Cursor
+	108, // 85: bcr.v1.StreamDecisionsResponse.decisions:type_name -> bcr.v1.Decision
+	78,  // 86: bcr.v1.StreamSweepResponse.filters:type_name -> bcr.v1.SweepFilter
+	7,   // 87: bcr.v1.RegistryService.SubmitClaim:input_type -> bcr.v1.SubmitClaimRequest
+	9,   // 88: bcr.v1.RegistryService.Refute:input_type -> bcr.v1.RefuteRequest
+	11,  // 89: bcr.v1.RegistryService.SubmitEvidence:input_type -> bcr.v1.SubmitEvidenceRequest
+	13,  // 90: bcr.v1.RegistryService.SubmitTransfer:input_type -> bcr.v1.SubmitTransferRequest
+	15,  // 91: bcr.v1.RegistryService.ReportSweep:input_type -> bcr.v1.ReportSweepRequest
+	17,  // 92: bcr.v1.RegistryService.SubmitCheckpoint:input_type -> bcr.v1.SubmitCheckpointRequest
+	19,  // 93: bcr.v1.RegistryService.SubmitConflict:input_type -> bcr.v1.SubmitConflictRequest
+	21,  // 94: bcr.v1.RegistryService.SubmitRotation:input_type -> bcr.v1.SubmitRotationRequest
+	23,  // 95: bcr.v1.RegistryService.GetRegistry:input_type -> bcr.v1.GetRegistryRequest
+	26,  // 96: bcr.v1.RegistryService.ListSeries:input_type -> bcr.v1.ListSeriesRequest
+	29,  // 97: bcr.v1.RegistryService.GetCheckpoint:input_type -> bcr.v1.GetCheckpointRequest
+	31,  // 98: bcr.v1.RegistryService.GetBlockTimes:input_type -> bcr.v1.GetBlockTimesRequest
+	33,  // 99: bcr.v1.RegistryService.GetClaim:input_type -> bcr.v1.GetClaimRequest
+	35,  // 100: bcr.v1.RegistryService.ListClaims:input_type -> bcr.v1.ListClaimsRequest
+	37,  // 101: bcr.v1.RegistryService.ListMembers:input_type -> bcr.v1.ListMembersRequest
+	39,  // 102: bcr.v1.RegistryService.StreamMembers:input_type -> bcr.v1.StreamMembersRequest
+	41,  // 103: bcr.v1.RegistryService.GetBody:input_type -> bcr.v1.GetBodyRequest
+	43,  // 104: bcr.v1.RegistryService.GetAbsenceProof:input_type -> bcr.v1.GetAbsenceProofRequest
+	47,  // 105: bcr.v1.RegistryService.GetBalance:input_type -> bcr.v1.GetBalanceRequest
+	49,  // 106: bcr.v1.RegistryService.GetSupply:input_type -> bcr.v1.GetSupplyRequest
+	51,  // 107: bcr.v1.RegistryService.GetVerdict:input_type -> bcr.v1.GetVerdictRequest
+	53,  // 108: bcr.v1.RegistryService.BatchGetVerdicts:input_type -> bcr.v1.BatchGetVerdictsRequest
+	55,  // 109: bcr.v1.RegistryService.ListVerdictClaims:input_type -> bcr.v1.ListVerdictClaimsRequest
+	57,  // 110: bcr.v1.RegistryService.GetGaps:input_type -> bcr.v1.GetGapsRequest
+	59,  // 111: bcr.v1.RegistryService.PlanClaims:input_type -> bcr.v1.PlanClaimsRequest
+	63,  // 112: bcr.v1.RegistryService.ListRequiredMembers:input_type -> bcr.v1.ListRequiredMembersRequest
+	65,  // 113: bcr.v1.RegistryService.GetHistory:input_type -> bcr.v1.GetHistoryRequest
+	68,  // 114: bcr.v1.RegistryService.GetSummaries:input_type -> bcr.v1.GetSummariesRequest
+	73,  // 115: bcr.v1.RegistryService.GetReplicaStatus:input_type -> bcr.v1.GetReplicaStatusRequest
+	109, // 116: bcr.v1.RegistryService.GetHealth:input_type -> bcr.v1.GetHealthRequest
+	110, // 117: bcr.v1.RegistryService.ReportReadiness:input_type -> bcr.v1.ReportReadinessRequest
+	4,   // 118: bcr.v1.RegistryService.Multiplex:input_type -> bcr.v1.MultiplexRequest
+	75,  // 119: bcr.v1.RegistryService.StreamDecisions:input_type -> bcr.v1.StreamDecisionsRequest
+	70,  // 120: bcr.v1.RegistryService.StreamVerdicts:input_type -> bcr.v1.StreamVerdictsRequest
+	77,  // 121: bcr.v1.RegistryService.StreamSweep:input_type -> bcr.v1.StreamSweepRequest
+	8,   // 122: bcr.v1.RegistryService.SubmitClaim:output_type -> bcr.v1.SubmitClaimResponse
+	10,  // 123: bcr.v1.RegistryService.Refute:output_type -> bcr.v1.RefuteResponse
+	12,  // 124: bcr.v1.RegistryService.SubmitEvidence:output_type -> bcr.v1.SubmitEvidenceResponse
+	14,  // 125: bcr.v1.RegistryService.SubmitTransfer:output_type -> bcr.v1.SubmitTransferResponse
+	16,  // 126: bcr.v1.RegistryService.ReportSweep:output_type -> bcr.v1.ReportSweepResponse
+	18,  // 127: bcr.v1.RegistryService.SubmitCheckpoint:output_type -> bcr.v1.SubmitCheckpointResponse
+	20,  // 128: bcr.v1.RegistryService.SubmitConflict:output_type -> bcr.v1.SubmitConflictResponse
+	22,  // 129: bcr.v1.RegistryService.SubmitRotation:output_type -> bcr.v1.SubmitRotationResponse
+	25,  // 130: bcr.v1.RegistryService.GetRegistry:output_type -> bcr.v1.GetRegistryResponse
+	27,  // 131: bcr.v1.RegistryService.ListSeries:output_type -> bcr.v1.ListSeriesResponse
+	30,  // 132: bcr.v1.RegistryService.GetCheckpoint:output_type -> bcr.v1.GetCheckpointResponse
+	32,  // 133: bcr.v1.RegistryService.GetBlockTimes:output_type -> bcr.v1.GetBlockTimesResponse
+	34,  // 134: bcr.v1.RegistryService.GetClaim:output_type -> bcr.v1.GetClaimResponse
+	36,  // 135: bcr.v1.RegistryService.ListClaims:output_type -> bcr.v1.ListClaimsResponse
+	38,  // 136: bcr.v1.RegistryService.ListMembers:output_type -> bcr.v1.ListMembersResponse
+	40,  // 137: bcr.v1.RegistryService.StreamMembers:output_type -> bcr.v1.StreamMembersResponse
+	42,  // 138: bcr.v1.RegistryService.GetBody:output_type -> bcr.v1.GetBodyResponse
+	46,  // 139: bcr.v1.RegistryService.GetAbsenceProof:output_type -> bcr.v1.GetAbsenceProofResponse
+	48,  // 140: bcr.v1.RegistryService.GetBalance:output_type -> bcr.v1.GetBalanceResponse
+	50,  // 141: bcr.v1.RegistryService.GetSupply:output_type -> bcr.v1.GetSupplyResponse
+	52,  // 142: bcr.v1.RegistryService.GetVerdict:output_type -> bcr.v1.GetVerdictResponse
+	54,  // 143: bcr.v1.RegistryService.BatchGetVerdicts:output_type -> bcr.v1.BatchGetVerdictsResponse
+	56,  // 144: bcr.v1.RegistryService.ListVerdictClaims:output_type -> bcr.v1.ListVerdictClaimsResponse
+	58,  // 145: bcr.v1.RegistryService.GetGaps:output_type -> bcr.v1.GetGapsResponse
+	62,  // 146: bcr.v1.RegistryService.PlanClaims:output_type -> bcr.v1.PlanClaimsResponse
+	64,  // 147: bcr.v1.RegistryService.ListRequiredMembers:output_type -> bcr.v1.ListRequiredMembersResponse
+	67,  // 148: bcr.v1.RegistryService.GetHistory:output_type -> bcr.v1.GetHistoryResponse
+	69,  // 149: bcr.v1.RegistryService.GetSummaries:output_type -> bcr.v1.GetSummariesResponse
+	74,  // 150: bcr.v1.RegistryService.GetReplicaStatus:output_type -> bcr.v1.GetReplicaStatusResponse
+	111, // 151: bcr.v1.RegistryService.GetHealth:output_type -> bcr.v1.GetHealthResponse
+	112, // 152: bcr.v1.RegistryService.ReportReadiness:output_type -> bcr.v1.ReportReadinessResponse
+	5,   // 153: bcr.v1.RegistryService.Multiplex:output_type -> bcr.v1.MultiplexResponse
+	76,  // 154: bcr.v1.RegistryService.StreamDecisions:output_type -> bcr.v1.StreamDecisionsResponse
+	72,  // 155: bcr.v1.RegistryService.StreamVerdicts:output_type -> bcr.v1.StreamVerdictsResponse
+	79,  // 156: bcr.v1.RegistryService.StreamSweep:output_type -> bcr.v1.StreamSweepResponse
+	122, // [122:157] is the sub-list for method output_type
+	87,  // [87:122] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_bcr_v1_registry_proto_init() }
