@@ -22,6 +22,9 @@ const (
 	maxBackupRefutations = 32
 	// maxBackupPause, the longest delay and a refutation together take under 2 s.
 	maxBackupPause = 600 * time.Millisecond
+	// A designated watcher's delay grows by attemptDurationFactor times the mean duration of its own attempts, up to maxBackupPause.
+	// Each attempt has a weight of 1/attemptSampleCount in that mean, which expires attemptDurationLifetime after the latest.
+	attemptDurationFactor, attemptSampleCount, attemptDurationLifetime = 2, 8, 5 * time.Second
 	// A watcher has one rank for rankedSequenceCount consecutive claims, so that their refutations share its requests.
 	rankedSequenceCount = 32
 	// maxClaimsPerWait false claims of one message share a backupWait, and the rank of the first.
@@ -42,6 +45,9 @@ type backupPacer struct {
 	// pause is the time without an attempt after the latest loss, which ends at resumeTime.
 	pause      time.Duration
 	resumeTime time.Time
+	// attemptDuration is the mean time of the attempts that ended by attemptEndTime.
+	attemptDuration time.Duration
+	attemptEndTime  time.Time
 }
 
 func (p *backupPacer) isPaused() bool { return time.Now().Before(p.resumeTime) }
@@ -60,8 +66,24 @@ func (p *backupPacer) getDelay(sequence uint64) time.Duration {
 
 // getDesignatedDelay returns how long a designated watcher leaves a claim to the assigned ones. Designated watchers are few and
 // their watermarks wait for every refutation, so they are not paced: the fastest of them bounds the slowest refutation.
+//
+// A fixed delay would make each of them repeat every refutation as soon as those take longer. The time until the feed announces a
+// refutation cannot replace attemptDuration: if the assigned watchers have failed, it includes this delay.
 func (p *backupPacer) getDesignatedDelay(sequence uint64) time.Duration {
-	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep))
+	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep)) + min(attemptDurationFactor*p.getAttemptDuration(), maxBackupPause)
+}
+
+func (p *backupPacer) getAttemptDuration() time.Duration {
+	if time.Since(p.attemptEndTime) > attemptDurationLifetime {
+		return 0
+	}
+	return p.attemptDuration
+}
+
+// recordAttemptDuration takes the time from the read of a claim to the result of its refutation.
+func (p *backupPacer) recordAttemptDuration(duration time.Duration) {
+	mean := p.getAttemptDuration()
+	p.attemptDuration, p.attemptEndTime = mean+(min(duration, maxBackupPause)-mean)/attemptSampleCount, time.Now()
 }
 
 // recordResult counts an attempt that refuted its claim or found it settled.

@@ -176,3 +176,28 @@ func TestWatchersWhoseIndexIsBehindReadFewClaims(t *testing.T) {
 		require.EqualValues(f, 100, readLocked(f.registry, &f.registry.watermark))
 	})
 }
+
+func TestDesignatedWatcherRepeatsFewSlowRefutations(t *testing.T) {
+	const claimCount = 1000
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency = 400 * time.Millisecond
+		f.startWatcher()
+		f.startWatchers(10)
+		time.Sleep(time.Second)
+		f.sealFalseClaims(claimCount)
+		time.Sleep(time.Second)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+		require.Less(f, f.registry.refutationCount.Load(), int64(claimCount*5/4))
+	})
+}
+
+func TestDesignatedDelayDoesNotGrowWhileEveryAssignedWatcherFails(t *testing.T) {
+	const claimCount = 2000
+	runWithFixture(t, func(f *fixture) {
+		f.registry.commitLatency, f.registry.assignedCount = 20*time.Millisecond, math.MaxInt
+		f.startWatcher()
+		f.sealFalseClaims(claimCount)
+		time.Sleep(400 * time.Millisecond)
+		require.Len(f, readLocked(f.registry, &f.registry.refuted), claimCount)
+	})
+}

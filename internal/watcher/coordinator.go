@@ -151,6 +151,9 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 		c.endOutage()
 		c.pacer.recordResult(completed.claims[0], result.isWon)
 	}
+	if result.attemptDuration > 0 {
+		c.pacer.recordAttemptDuration(result.attemptDuration)
+	}
 	if !c.hasTask(completed) { // The feed announced the refutation first.
 		return
 	}

@@ -19,6 +19,7 @@ var errNoQuorum = errors.New("no replica with a quorum answers")
 // refuteClaim succeeds once the claim is settled, or every surplus is withdrawn or disproved. A surplus that cannot be
 // proven is never taken for a complete claim, since the source may be withholding the proof.
 func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
+	startTime := time.Now()
 	finder, err := s.newOmissionFinder(ctx, refutation.claims[0])
 	if err != nil {
 		return outcome{err: err}
@@ -39,14 +40,14 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	_, err = s.Registry.Refute(ctx, &bcrv1.RefuteRequest{ClaimId: finder.claimID, Payee: hexfield.FormatAddress(s.Payee), Proof: proofs[0]})
 	if apierror.ReasonOf(err) == apierror.ClaimSettled {
 		s.metrics.lostRefutations.Inc()
-		return outcome{status: statusUnknown}
+		return outcome{status: statusUnknown, attemptDuration: time.Since(startTime)}
 	}
 	if err != nil {
 		return outcome{err: markOutage(err)}
 	}
 	s.metrics.wonRefutations.Inc()
 	s.Logger.Info("refuted a claim", "claim_id", finder.claimID, "omitted", getPosition(proofs[0]))
-	return outcome{status: statusRefuted, isWon: true}
+	return outcome{status: statusRefuted, isWon: true, attemptDuration: time.Since(startTime)}
 }
 
 // markOutage wraps errNoQuorum around an error of the registry that every other request would get too.

@@ -115,6 +115,8 @@ type outcome struct {
 	// status is how the claim of a refutation is settled, and isWon whether this watcher refuted it.
 	status bcrv1.ClaimStatus
 	isWon  bool
+	// attemptDuration is 0 unless the registry has answered a refutation.
+	attemptDuration time.Duration
 	// isComplete ends a refutation whose claim has no surplus after all.
 	isComplete bool
 	// releasesWatermark lets the watermark pass the claim of a refutation that runs again, because the first index has passed it.
