@@ -34,8 +34,13 @@ func (a *announcements) recordMessage(message *feedMessage) {
 	if len(message.omissions) > 0 {
 		a.unindexed = append(a.unindexed, message.omissions)
 	}
-	for _, sequence := range message.GetRefutedSequences() {
-		a.refutedWords[sequence/sequencesPerWord] |= 1 << (sequence % sequencesPerWord)
+	var word uint64
+	for sequences := message.GetRefutedSequences(); len(sequences) > 0; sequences = sequences[1:] {
+		wordIndex := sequences[0] / sequencesPerWord
+		if word |= 1 << (sequences[0] % sequencesPerWord); len(sequences) == 1 || sequences[1]/sequencesPerWord != wordIndex {
+			a.refutedWords[wordIndex] |= word
+			word = 0
+		}
 	}
 }
 

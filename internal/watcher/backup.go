@@ -1,11 +1,11 @@
 package watcher
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 )
 
@@ -54,8 +54,9 @@ func (p *backupPacer) isPaused() bool { return time.Now().Before(p.resumeTime) }
 
 // getRank returns the watcher's rank for a claim, in [0, 1).
 func (p *backupPacer) getRank(sequence uint64) float64 {
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(p.payee.Bytes(), sequence/rankedSequenceCount))
-	return float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
+	var key [common.AddressLength + 8]byte
+	binary.BigEndian.PutUint64(key[copy(key[:], p.payee[:]):], sequence/rankedSequenceCount)
+	return float64(xxhash.Sum64(key[:])>>32) / (1 << 32)
 }
 
 // getDelay returns how long to leave a claim to other watchers, at a concurrency of 1.

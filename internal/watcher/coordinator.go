@@ -89,9 +89,7 @@ func (c *coordinator) runTasks(ctx context.Context, messages <-chan feedMessage)
 			c.completeTask(completed.task, completed.outcome)
 		case <-delayTimer.C:
 		case <-summaryTicks:
-			for _, entry := range slices.Clone(c.queues[backupWait]) {
-				c.endAnnouncedWait(entry.task)
-			}
+			c.endAnnouncedWaits(c.queues[backupWait])
 			c.pruneAnnouncements()
 			c.sweeper.summary.Store(new(c.getSummary()))
 		case <-ctx.Done():
@@ -129,6 +127,9 @@ func (c *coordinator) receiveMessage(message feedMessage) {
 			c.removeTask(refutation)
 			c.scheduleEvidence(&refutation.claims[0], statusRefuted)
 		}
+	}
+	if len(message.GetRefutedSequences()) > 0 && c.sweeper.Key == nil { // Otherwise each wait would wake the coordinator.
+		c.endAnnouncedWaits(c.delayed)
 	}
 	for _, count := range message.tasks {
 		if len(c.queues[count.kind]) >= maxDecodedCounts {
@@ -171,6 +172,9 @@ func (c *coordinator) completeTask(completed *task, result outcome) {
 	}
 	for _, successor := range result.successors {
 		c.scheduleTask(successor)
+	}
+	for _, waiting := range result.waits {
+		c.scheduleWait(waiting)
 	}
 	c.scheduleDisputes(result.disputed, completed.kind == settledWork)
 	for _, disputed := range result.lackingEvidence {
@@ -223,9 +227,7 @@ func (c *coordinator) scheduleDisputes(disputes []sealedClaim, isSettledWork boo
 		}
 	}
 	for waitingClaims := range slices.Chunk(backupClaims, maxClaimsPerWait) {
-		waiting := c.sweeper.newTask(backupWait, nil, waitingClaims)
-		waiting.startTime = time.Now().Add(c.pacer.getDelay(waiting.firstSequence) / time.Duration(c.pacer.concurrency))
-		c.scheduleTask(waiting)
+		c.scheduleWait(c.sweeper.newUnpackedWait(waitingClaims))
 	}
 }
 
@@ -233,36 +235,6 @@ func (c *coordinator) scheduleRefutation(kind taskKind, disputed sealedClaim, st
 	refutation := c.sweeper.newTask(kind, (*sweeper).refuteClaim, []sealedClaim{disputed})
 	refutation.startTime = startTime
 	c.scheduleTask(refutation)
-}
-
-// endBackupWaits replaces the waits that are due with the refutations that are still needed, as far as workers will soon be free.
-func (c *coordinator) endBackupWaits() {
-	for len(c.queues[backupWait]) > 0 && len(c.queues[backupRefutation]) < c.pacer.concurrency {
-		ended := c.queues[backupWait].popTask()
-		c.removeTask(ended)
-		for i := range ended.claims {
-			if disputed := &ended.claims[i]; c.announced.isRefuted(disputed.Sequence) {
-				c.scheduleEvidence(disputed, statusRefuted)
-			} else {
-				c.scheduleRefutation(backupRefutation, *disputed, time.Time{})
-			}
-		}
-	}
-}
-
-// endAnnouncedWait ends a wait if the feed has announced the refutation of all its claims. Such a wait needs no worker, and behind a
-// paused refutation its weight would count toward maxBackupWeight. See journal/bug-missed-announcements-stop-a-backups-counts.md.
-func (c *coordinator) endAnnouncedWait(waiting *task) (hasEnded bool) {
-	for i := range waiting.claims {
-		if !c.announced.isRefuted(waiting.claims[i].Sequence) {
-			return false
-		}
-	}
-	c.removeTask(waiting)
-	for i := range waiting.claims {
-		c.scheduleEvidence(&waiting.claims[i], statusRefuted)
-	}
-	return true
 }
 
 // scheduleEvidence schedules whatever work is left on a disputed claim that has been settled with status.
@@ -347,7 +319,7 @@ func (c *coordinator) startTasks(ctx context.Context) {
 			c.enqueueTask(due)
 		}
 	}
-	c.endBackupWaits()
+	c.endDueWaits()
 	if !c.deferred.isEmpty() && c.settledWeight < maxSettledWeight/2 && !c.hasTask(c.deferredRead) {
 		c.deferredRead, c.deferred = c.sweeper.newDeferredReadTask(c.registryEpoch, c.deferred), sequenceRange{}
 		c.scheduleTask(c.deferredRead)

@@ -135,10 +135,15 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 			awaitingCount++
 		}
 	}
+	var waitingIndexes []int
+	if isBackup && batch.packed != nil {
+		waitingIndexes = make([]int, 0, surplusCount)
+	}
 	awaiting, comparisons := make([]sealedClaim, 0, awaitingCount), make([]*chainComparison, 0, awaitingCount)
-	result.disputed = make([]sealedClaim, 0, surplusCount) // In a market crash, growing it would take a tenth of a backup's time.
 	for i := range results {
 		switch sealed, checked := &batch.claims[i], &results[i]; {
+		case checked.surplus == 1 && checked.isCounted && waitingIndexes != nil:
+			waitingIndexes = append(waitingIndexes, i)
 		case checked.surplus > 0:
 			if sealed.surplus, sealed.isCounted = checked.surplus, checked.isCounted; sealed.needsEvidence() {
 				result.disputed = append(result.disputed, *sealed)
@@ -153,6 +158,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 		result.disputed, result.successors = nil, batch.parts // The index that failed may be the only correct one.
 		return nil, nil
 	}
+	result.waits = s.newPackedWaits(batch, waitingIndexes)
 	if awaitingCount > 0 {
 		result.successors = []*task{s.newComparisonWait(batch, awaiting, comparisons)}
 	}

@@ -43,8 +43,11 @@ type task struct {
 	run  func(*sweeper, context.Context, *task) outcome
 	// claims are in seal order. A refutation or a submission of evidence has one.
 	claims []sealedClaim
-	// packed, unless nil, is the message whose first claimCount records are the claims.
-	packed *feedMessage
+	// packed, unless nil, is the message whose records are the claims: the first claimCount, or in a backupWait those at recordIndexes.
+	packed        *feedMessage
+	recordIndexes []int
+	// unannounced has the sequences of a backupWait from the first whose refutation it has not seen announced.
+	unannounced []uint64
 	// decoded has the records of packed, or is nil once the task has been queued behind maxDecodedCounts, or unpacked.
 	decoded *recordBuffer
 	// parts is nil, or has the tasks that a merged count replaces.
@@ -105,6 +108,8 @@ type outcome struct {
 	err error
 	// successors count the claims that have no result yet.
 	successors []*task
+	// waits are packed, and hold claims with a surplus that disputed lacks.
+	waits []*task
 	// countDuration is the time of the slowest index in a count.
 	countDuration time.Duration
 	failure       countFailure
