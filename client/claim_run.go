@@ -117,7 +117,7 @@ func (r *claimRun) checkMembers(ctx context.Context, prepared *submission) (err 
 	if prepared.eventVersion = 0; err != nil || r.mayOmitProvenEvents {
 		return err
 	}
-	if !early.canPrecedeSource() {
+	if !early.canProtectClaim(prepared) {
 		return r.client.checkOmission(ctx, prepared)
 	}
 	prepared.eventVersion = early.eventVersion
