@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/base/multiplex"
+	"github.com/wuyan-lending/bcr/internal/encoding/multiplexcodec"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -47,7 +48,7 @@ func TestFailedReplicaGetsOneCallForEachPenaltyUntilItAnswers(t *testing.T) {
 func TestOpenBatchAttractsCallsOnlyWithinOneBatchOfTheOtherReplicas(t *testing.T) {
 	const procedure = "/procedure"
 	replicas := replicaSet{load: balancer{replicas: make([]replicaLoad, 2)}, multiplexers: map[string][]*multiplexer{procedure: {{}, {}}}}
-	replicas.multiplexers[procedure][0].open.Store(new(batch[[]byte, bcrv1.CallResult]))
+	replicas.multiplexers[procedure][0].open.Store(new(batch[multiplexcodec.Call, bcrv1.CallResult]))
 	for range multiplex.MaxCallCount + 1 {
 		require.Equal(t, 0, replicas.findOpenBatch(procedure))
 		replicas.load.startAttempt(0)

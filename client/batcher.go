@@ -46,6 +46,8 @@ func countClaims(ctx context.Context) int64 {
 type batcher[Request, Result any] struct {
 	// A batch is full with maxCallCount calls, or fullBytes of their requests.
 	maxCallCount, fullBytes int
+	// countSharedBytes, unless nil, returns the bytes of request that a batch with the earlier requests need not send again.
+	countSharedBytes func(earlier []Request, request Request) int
 	// maxDelay, unless 0, replaces maxBatchDelay.
 	maxDelay time.Duration
 	// send returns once it has sent each result that it will get to the channel of its call.
@@ -114,6 +116,9 @@ func (b *batcher[Request, Result]) appendCall(
 		joined = &batch[Request, Result]{closed: make(chan struct{})}
 		joined.ctx, joined.cancel = context.WithCancel(context.Background())
 		b.open.Store(joined)
+	}
+	if b.countSharedBytes != nil {
+		byteCount -= b.countSharedBytes(joined.requests, request)
 	}
 	joined.callers, joined.requests, joined.results = append(joined.callers, ctx), append(joined.requests, request), append(joined.results, results)
 	joined.byteCount += byteCount

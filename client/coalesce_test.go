@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -21,6 +22,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror/connecterror"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/base/multiplex"
+	"github.com/wuyan-lending/bcr/internal/encoding/multiplexcodec"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
@@ -48,9 +50,10 @@ func (r *echoReplica) Multiplex(_ context.Context, request *bcrv1.MultiplexReque
 	} else if r.failure != nil {
 		return connecterror.Encode(r.failure)
 	}
-	for index, encoded := range slices.Backward(request.GetRequests()) {
+	calls, err := multiplexcodec.DecodeCalls(request)
+	for index, call := range slices.Backward(calls) {
 		var submission bcrv1.SubmitClaimRequest
-		decodeErr := proto.Unmarshal(encoded, &submission)
+		decodeErr := proto.Unmarshal(call.AppendRequest(nil), &submission)
 		response, encodeErr := proto.Marshal(&bcrv1.SubmitClaimResponse{ClaimId: submission.GetSignature()})
 		result := &bcrv1.CallResult{RequestIndex: uint32(index), Response: response}
 		err = errors.Join(err, decodeErr, encodeErr, stream.Send(&bcrv1.MultiplexResponse{Results: []*bcrv1.CallResult{result}}))
@@ -68,6 +71,7 @@ func (r *echoReplica) submitConcurrently(t *testing.T, config client.Config, exp
 	for index := range 100 {
 		group.Go(func() {
 			request := &bcrv1.SubmitClaimRequest{Signature: strconv.Itoa(index), ProvenMembers: make([]byte, 200*index)}
+			request.Claim = &bcrv1.Claim{Scope: &bcrv1.Scope{Filter: &bcrv1.Filter{Encoded: bytes.Repeat([]byte{byte(index % 50)}, 3000)}}}
 			response, err := registry.SubmitClaim(t.Context(), request)
 			if assert.Equal(t, expected, apierror.ReasonOf(err), "error: %v", err) && expected == 0 {
 				assert.Equal(t, request.GetSignature(), response.GetClaimId())

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/encoding/multiplexcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -54,7 +55,7 @@ func TestPanicFailsOnlyItsCall(t *testing.T) {
 	for i := range reasons {
 		request, err := proto.Marshal(&bcrv1.GetClaimRequest{Sequence: uint64(i)})
 		require.NoError(t, err)
-		calls = append(calls, multiplexedCall{t.Context(), request, func(_ proto.Message, err error) { reasons[i] = apierror.ReasonOf(err) }})
+		calls = append(calls, multiplexedCall{t.Context(), multiplexcodec.Call{Remainder: request}, func(_ proto.Message, err error) { reasons[i] = apierror.ReasonOf(err) }})
 	}
 	handler(t.Context(), calls)
 	require.Equal(t, [2]apierror.Reason{apierror.Internal, 0}, reasons)

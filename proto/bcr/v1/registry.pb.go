@@ -277,7 +277,13 @@ type MultiplexRequest struct {
 	// "SubmitClaim", "GetVerdict", "GetGaps", "PlanClaims", "ListRequiredMembers", "GetRegistry", "GetClaim" or "Refute".
 	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
 	// At most 256 requests of that method in binary protobuf, of at most 16 KiB each.
-	Requests      [][]byte `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests [][]byte `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Bytes that several requests contain, such as an encoded filter, need to be sent only once.
+	SharedParts [][]byte `protobuf:"bytes,3,rep,name=shared_parts,json=sharedParts,proto3" json:"shared_parts,omitempty"`
+	// Empty, or one element for each request: 0, or 1 plus the index of the shared part that was cut out of it.
+	PartNumbers []uint32 `protobuf:"varint,4,rep,packed,name=part_numbers,json=partNumbers,proto3" json:"part_numbers,omitempty"`
+	// Likewise: the offset in the request at which that part is inserted again. The limit of 16 KiB includes the part.
+	PartOffsets   []uint32 `protobuf:"varint,5,rep,packed,name=part_offsets,json=partOffsets,proto3" json:"part_offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +328,27 @@ func (x *MultiplexRequest) GetMethod() string {
 func (x *MultiplexRequest) GetRequests() [][]byte {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *MultiplexRequest) GetSharedParts() [][]byte {
+	if x != nil {
+		return x.SharedParts
+	}
+	return nil
+}
+
+func (x *MultiplexRequest) GetPartNumbers() []uint32 {
+	if x != nil {
+		return x.PartNumbers
+	}
+	return nil
+}
+
+func (x *MultiplexRequest) GetPartOffsets() []uint32 {
+	if x != nil {
+		return x.PartOffsets
 	}
 	return nil
 }
@@ -5564,10 +5591,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\vConsistency\x12*\n" +
 	"\x10min_commit_index\x18\x01 \x01(\x04H\x00R\x0eminCommitIndex\x12\x16\n" +
 	"\x05stale\x18\x02 \x01(\bH\x00R\x05staleB\a\n" +
-	"\x05level\"F\n" +
+	"\x05level\"\xaf\x01\n" +
 	"\x10MultiplexRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\fR\brequests\"A\n" +
+	"\brequests\x18\x02 \x03(\fR\brequests\x12!\n" +
+	"\fshared_parts\x18\x03 \x03(\fR\vsharedParts\x12!\n" +
+	"\fpart_numbers\x18\x04 \x03(\rR\vpartNumbers\x12!\n" +
+	"\fpart_offsets\x18\x05 \x03(\rR\vpartOffsets\"A\n" +
 	"\x11MultiplexResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.bcr.v1.CallResultR\aresults\"x\n" +
 	"\n" +
