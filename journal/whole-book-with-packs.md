@@ -221,3 +221,8 @@ Run 14 sealed these thousands of claims a second:
 6. **Cold indexes.** In run 12 the watchers read about 100 MB/s from their disks, and one machine was 6.3 s behind in the seventh second. With the files read beforehand, none was over 2.2 s behind.
 
 Wrong guess: that more borrowers would raise the rate with packs on the replicas. With 26,000 a seal took twice as long as with 15,000, and each of the four other replicas left service for a while.
+
+## Profiles at the peak
+
+**Question.** Where does a replica's time go once settlements run, while the leader is down, and while it returns? One machine reaches a quarter of that rate, with far smaller batches, so its profiles do not tell.
+The fewest machines that saturate the replicas suffice: one copy of the chain on 8 sources, 10 machines of watchers, 8 gateways, 10 generators and 5 for the archive.
