@@ -226,3 +226,19 @@ Wrong guess: that more borrowers would raise the rate with packs on the replicas
 
 **Question.** Where does a replica's time go once settlements run, while the leader is down, and while it returns? One machine reaches a quarter of that rate, with far smaller batches, so its profiles do not tell.
 The fewest machines that saturate the replicas suffice: one copy of the chain on 8 sources, 10 machines of watchers, 8 gateways, 10 generators and 5 for the archive.
+
+The run (18, of 82cd6bb5, through the archive, 23,000 borrowers) passed every check at **28,969** claims a second, a third less than the same code in the fourth round. A first attempt ended at its start, because the programs
+reached the machines after the start time. The hosts withheld 38 and 49% from two replicas, and 8 to 10% from the others.
+
+| | The two slow replicas | The two others that stayed up |
+|---|---|---|
+| Apply, µs a claim with its settlement | 28 to 29 | 12 to 13 |
+| Idle, % | 14 to 16 | 30 to 34 |
+| Left service to catch up | Repeatedly, for up to 5.8 s | Never |
+
+The leader held the log back for them: 6 s of the first 18, and 18 s of the 40 after the crash. So apply's time on the slower machines set the rate, and not the leader's link, which sent about 100 MB/s. The profiles showed:
+
+- A replica writes 3.8 kB a claim although it stores no pack. A write to fresh page cache costs about 9 µs a page on these machines.
+- While the leader was down, 11% of a replica's time went to the growth of the address cache, nearly all of it in page faults, and 9% to Pebble's compactions.
+- A gateway's batch goes to any replica, which forwards it to the leader.
+- The plan and the omission check each spend 34 ms in a replica.
