@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,10 +22,8 @@ import (
 )
 
 const (
-	// uploadInterval separates the uploads, and also the reads and writes of the head.
-	uploadInterval = time.Second
-	// takeoverDelay is how long the head stays unchanged before the first candidate takes over. Each later one waits another uploadInterval.
-	takeoverDelay = 3 * uploadInterval / 2
+	// pollInterval separates the reads and writes of the head.
+	pollInterval = 500 * time.Millisecond
 	// pollTimeout is below the time for which one request retains the log.
 	pollTimeout        = 5 * time.Second
 	failureLogInterval = 10 * time.Second
@@ -68,10 +65,8 @@ type Archiver struct {
 	restorableMs atomic.Int64
 
 	// Run owns the remaining fields. They describe the archive with target.
-	target target
-	// lastHead is the last one that this replica read or wrote, and changeTime is when it first did.
-	lastHead   head
-	changeTime time.Time
+	target     target
+	succession succession
 	// upload is nil unless this replica is the writer.
 	upload *upload
 }
@@ -111,7 +106,7 @@ func (a *Archiver) GetLag() time.Duration {
 // Run returns once ctx has ended and no view is in use.
 func (a *Archiver) Run(ctx context.Context) {
 	defer a.stopUpload()
-	for wait.Sleep(ctx, uploadInterval) == nil {
+	for wait.Sleep(ctx, pollInterval) == nil {
 		if err := a.pollArchive(ctx); err != nil && ctx.Err() == nil {
 			a.failureLog.Do(func() { a.config.Logger.Warn("could not archive the log", "error", err) })
 		}
@@ -135,7 +130,7 @@ func (a *Archiver) selectTarget() bool {
 	current := target{view.GetArchive().URL, view.Epoch()}
 	if view.Release(); current != a.target {
 		a.stopUpload()
-		a.target, a.lastHead, a.changeTime = current, head{}, time.Now()
+		a.target, a.succession = current, succession{changeTime: time.Now()}
 		if a.restorableMs.Store(0); current.url != "" {
 			a.restorableMs.Store(time.Now().UnixMilli())
 		}
@@ -156,7 +151,7 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 		defer a.stopUpload()
 		return a.upload.err
 	}
-	if endIndex := a.lastHead.LogEnd.Index; endIndex != 0 {
+	if endIndex := a.succession.lastHead.LogEnd.Index; endIndex != 0 {
 		a.config.Replica.RetainLog(endIndex - 1) // An upload reads the term of that entry too.
 	}
 	pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -164,6 +159,7 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 	bucket, err := a.config.Archive.GetBucket(pollCtx, a.target.url)
 	if err != nil {
 		a.stopUpload() // A directory may have been unmounted.
+		a.succession.recordFailure(time.Now())
 		return err
 	}
 	store := epochStore{bucket, a.target.epoch, a.codec}
@@ -171,11 +167,14 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 		return err
 	}
 	isTakeoverDue := func() bool {
-		return a.upload == nil && status.Refusal == nil && time.Since(a.changeTime) > getTakeoverDelay(status, a.lastHead.WriterID)
+		return a.upload == nil && status.Refusal == nil && a.succession.isTakeoverDue(status, time.Now())
 	}
-	if a.upload != nil && a.upload.shouldYield(status, a.lastHead.WriterID) {
+	if a.upload != nil && a.upload.shouldYield(status, a.succession.lastHead) {
 		a.stopUpload()
 	} else if isTakeoverDue() {
+		if !a.succession.hasWriterStopped(status, time.Now()) && !a.isApplyCurrent(ctx) {
+			return nil
+		}
 		// During an outage every replica waits in this write. Without the second read, each would then upload the whole backlog.
 		if err := store.putMarker(pollCtx); err != nil {
 			return err
@@ -183,15 +182,22 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 		if err := a.readHead(pollCtx, store); err != nil || !isTakeoverDue() {
 			return err
 		}
-		a.upload = startUpload(ctx, &a.shared, store, a.lastHead, status)
+		a.upload = startUpload(ctx, &a.shared, store, a.succession.lastHead, status)
 	}
 	if a.upload == nil {
 		return nil
 	}
 	written := a.upload.getHead()
-	written.WriterID, written.WriteMs = status.ID, time.Now().UnixMilli()
 	a.recordHead(written)
 	return store.putJSON(pollCtx, headKey, written)
+}
+
+// isApplyCurrent keeps a replica from a contest that it would lose.
+func (a *Archiver) isApplyCurrent(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, rankDelay)
+	defer cancel()
+	_, err := a.config.Replica.WaitLinearizable(ctx)
+	return err == nil
 }
 
 // readHead records a missing or damaged head as the zero value.
@@ -200,6 +206,7 @@ func (a *Archiver) readHead(ctx context.Context, store epochStore) error {
 	if err := store.getJSON(ctx, headKey, &stored); errors.Is(err, archive.ErrNotFound) {
 		a.stopUpload() // The objects that its head counts may have been deleted too, so the next writer starts with a checkpoint.
 	} else if err != nil && !errors.Is(err, errDamaged) {
+		a.succession.recordFailure(time.Now())
 		return err
 	}
 	a.recordHead(stored)
@@ -207,25 +214,7 @@ func (a *Archiver) readHead(ctx context.Context, store epochStore) error {
 }
 
 func (a *Archiver) recordHead(current head) {
-	if current != a.lastHead {
-		a.lastHead, a.changeTime = current, time.Now()
-	}
-	if current.RestorableMs != 0 {
+	if a.succession.recordHead(current, time.Now()); current.RestorableMs != 0 {
 		a.restorableMs.Store(current.RestorableMs)
 	}
-}
-
-// getTakeoverDelay prefers the followers, whose links have capacity to spare, and puts the writer that has stopped last.
-func getTakeoverDelay(status core.Status, lastWriterID uint64) time.Duration {
-	candidates := status.Membership.GetVoters()
-	for _, demoted := range []uint64{status.LeaderID, lastWriterID} {
-		if index := slices.Index(candidates, demoted); index >= 0 {
-			candidates = append(slices.Delete(candidates, index, index+1), demoted)
-		}
-	}
-	rank := slices.Index(candidates, status.ID)
-	if rank < 0 {
-		rank = len(candidates)
-	}
-	return takeoverDelay + time.Duration(rank)*uploadInterval
 }

@@ -42,7 +42,7 @@ const (
 	// entriesPerGroup bounds a listing. The entries of one log object are in one group.
 	entriesPerGroup = 1 << 16
 	// targetObjectBytes is the size of a part, and that after which a log object takes no further batch.
-	targetObjectBytes = 8 << 20
+	targetObjectBytes = 4 << 20
 	// maxObjectBytes allows for the largest command after that.
 	maxObjectBytes = 32 << 20
 
@@ -109,14 +109,15 @@ type checkpointManifest struct {
 
 // head describes what the archive has. A late write can replace it with an earlier one, which only repeats some uploads.
 type head struct {
-	WriterID uint64 `json:"writer_id"`
+	WriterID      uint64 `json:"writer_id"`
+	WriterStartMs int64  `json:"writer_start_ms"`
 	// WriteMs differs between a writer's heads, which shows that it is running.
 	WriteMs int64 `json:"write_ms"`
 
 	// The archive has every pack through PackNumber, which has PackName.
 	PackNumber registry.PackNumber `json:"pack_number"`
 	PackName   common.Hash         `json:"pack_name"`
-	// It has the entries after LogStart and through LogEnd, which was committed at LogEndMs. They are zero until a log begins.
+	// It has the entries after LogStart and through LogEnd, which include all that were committed by LogEndMs. They are zero until a log begins.
 	LogStart raftlog.EntryID `json:"log_start"`
 	LogEnd   raftlog.EntryID `json:"log_end"`
 	LogEndMs int64           `json:"log_end_ms"`
@@ -151,7 +152,7 @@ type codec struct {
 
 func newCodec() *codec {
 	// Only invalid options fail.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(maxConcurrentObjects))
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(maxConcurrentParts))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxObjectBytes))
 	return &codec{encoder, decoder}
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
@@ -101,14 +100,15 @@ func newArchive(t *testing.T) *testArchive {
 }
 
 func (a *testArchive) uploadLog(log *testLog) {
-	u := &upload{store: a.store, head: a.head, tasks: new(errgroup.Group), shared: &shared{config: Config{
+	u, ctx := newUpload(a.t.Context(), &shared{config: Config{
 		Replica: log, GetView: log.state.View, MinReplayBytes: a.minReplayBytes, Logger: slog.New(slog.DiscardHandler),
 		WriteCheckpoint: func(writer io.Writer, view *registry.View) error {
 			require.NoError(a.t, view.WriteSnapshot(writer))
 			return a.checkpointErr
 		},
-	}}}
-	require.NoError(a.t, u.uploadNewestView(a.t.Context()))
+	}}, a.store, a.head)
+	_, err := u.uploadNewestView(ctx)
+	require.NoError(a.t, err)
 	require.ErrorIs(a.t, u.tasks.Wait(), a.checkpointErr)
 	a.head = u.getHead()
 	require.NoError(a.t, a.store.putJSON(a.t.Context(), headKey, a.head))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
@@ -17,27 +18,39 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 const (
-	maxConcurrentObjects, maxConcurrentPacks = 4, 32
-	packsPerListing                          = 1024
+	// uploadInterval separates the uploads of the log. It is halved after one of at least busyUploadBytes.
+	uploadInterval, busyUploadBytes        = time.Second, 1 << 20
+	maxConcurrentSteps, maxConcurrentPacks = 16, 32
+	packsPerListing                        = 1024
 	// minChunkCostBytes is the log that a restore could apply in the time that it spends on a request.
 	minChunkCostBytes = 32 << 10
 	// backgroundBytesPerSecond limits the reading back of packs, and each checkpoint that a restore can do without, so that neither
 	// slows this replica or the upload of the log during a peak.
 	backgroundBytesPerSecond = 32 << 20
+	// maxBackgroundDelay bounds the wait of each such request for a log that lags, because a slow archive may keep it lagging.
+	maxBackgroundDelay = 10 * time.Second
 )
 
 // upload is one replica's period as the writer. It ends at its first failure, so that another replica can try.
+//
+// One goroutine reads the log and starts steps. Their writes overlap, but each step changes the head only after all earlier ones, so
+// the head never counts an object that the archive lacks.
 type upload struct {
 	*shared
 	store          epochStore
-	replicaID      uint64
 	beganAsLeader  bool
 	tasks          *errgroup.Group
 	isInCheckpoint atomic.Bool
+
+	// The goroutine that starts steps owns these. lastStepDone is closed once the head has every step through the position sentEnd.
+	sentEnd      raftlog.EntryID
+	lastStepDone chan struct{}
+	stepSlots    *semaphore.Weighted
 
 	cancel context.CancelFunc
 	// err is set before done is closed.
@@ -48,18 +61,34 @@ type upload struct {
 	head  head
 }
 
-func startUpload(ctx context.Context, common *shared, store epochStore, stored head, status core.Status) *upload {
-	common.config.Logger.Info("archiving the log", "after_index", stored.LogEnd.Index, "after_pack", stored.PackNumber)
-	u := &upload{shared: common, store: store, replicaID: status.ID, beganAsLeader: status.LeaderID == status.ID, done: make(chan struct{}), head: stored}
+func newUpload(ctx context.Context, common *shared, store epochStore, stored head) (*upload, context.Context) {
+	u := &upload{
+		shared: common, store: store, head: stored, done: make(chan struct{}),
+		sentEnd: stored.LogEnd, lastStepDone: make(chan struct{}), stepSlots: semaphore.NewWeighted(maxConcurrentSteps),
+	}
+	close(u.lastStepDone)
 	ctx, u.cancel = context.WithCancel(ctx)
 	u.tasks, ctx = errgroup.WithContext(ctx)
+	return u, ctx
+}
+
+func startUpload(ctx context.Context, common *shared, store epochStore, stored head, status core.Status) *upload {
+	common.config.Logger.Info("archiving the log", "after_index", stored.LogEnd.Index, "after_pack", stored.PackNumber,
+		"previous_writer", stored.WriterID, "was_lagging", stored.isLagging())
+	stored.WriterID, stored.WriterStartMs = status.ID, time.Now().UnixMilli()
+	u, ctx := newUpload(ctx, common, store, stored)
+	u.beganAsLeader = status.LeaderID == status.ID
 	u.tasks.Go(func() error {
 		for {
-			startTime := time.Now()
-			if err := u.uploadNewestView(ctx); err != nil {
-				return err
+			startTime, interval := time.Now(), uploadInterval
+			costBytes, err := u.uploadNewestView(ctx)
+			if costBytes >= busyUploadBytes {
+				interval /= 2
 			}
-			if err := wait.Sleep(ctx, uploadInterval-time.Since(startTime)); err != nil {
+			if err == nil {
+				err = wait.Sleep(ctx, interval-time.Since(startTime))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -82,14 +111,17 @@ func (u *upload) hasEnded() bool {
 	}
 }
 
-// shouldYield reports whether another replica should be the writer. Of two that write at once, that with the lower id continues.
-func (u *upload) shouldYield(status core.Status, lastWriterID uint64) bool {
-	return lastWriterID != 0 && lastWriterID < status.ID || status.LeaderID == status.ID && !u.beganAsLeader && !u.isInCheckpoint.Load()
+// shouldYield reports whether another replica should be the writer, given the stored head.
+func (u *upload) shouldYield(status core.Status, stored head) bool {
+	own := u.getHead()
+	return own.losesTo(stored) || status.LeaderID == status.ID && !u.beganAsLeader && !u.isInCheckpoint.Load()
 }
 
+// getHead returns the head to write now.
 func (u *upload) getHead() head {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.head.WriteMs = time.Now().UnixMilli()
 	return u.head
 }
 
@@ -101,15 +133,54 @@ func (u *upload) editHead(edit func(*head)) {
 	}
 }
 
-// uploadNewestView uploads the packs and then the log through the newest position, and starts a checkpoint there if one is due.
-func (u *upload) uploadNewestView(ctx context.Context) error {
+// newBackgroundPacer returns a function that delays a request which a restore does not need.
+func (u *upload) newBackgroundPacer() func(ctx context.Context, byteCount int) error {
+	limiter := rate.NewLimiter(backgroundBytesPerSecond, max(targetObjectBytes, packcodec.MaxBytes))
+	return func(ctx context.Context, byteCount int) error {
+		for deadline := time.Now().Add(maxBackgroundDelay); time.Now().Before(deadline); {
+			if current := u.getHead(); !current.isLagging() || wait.Sleep(ctx, pollInterval) != nil {
+				break
+			}
+		}
+		return limiter.WaitN(ctx, byteCount)
+	}
+}
+
+// startStep waits for a slot, and then runs step in the background. step must call waitForEarlier before it changes the head.
+func (u *upload) startStep(ctx context.Context, step func(waitForEarlier func() error) error) error {
+	if err := u.stepSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	earlierDone, done := u.lastStepDone, make(chan struct{})
+	u.lastStepDone = done
+	u.tasks.Go(func() error {
+		defer u.stepSlots.Release(1)
+		err := step(func() error {
+			select {
+			case <-earlierDone:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		if err == nil {
+			close(done)
+		}
+		return err
+	})
+	return nil
+}
+
+// uploadNewestView uploads the packs through the newest position. It then starts the steps that upload the log and, if one is due, a checkpoint.
+func (u *upload) uploadNewestView(ctx context.Context) (costBytes uint64, _ error) {
+	startMs := time.Now().UnixMilli()
 	// The view is thus at least as new as the head, unless a vouch has given up the head's entries.
 	if _, err := u.config.Replica.WaitLinearizable(ctx); err != nil {
-		return err
+		return 0, err
 	}
 	view, err := u.config.GetView()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer view.Release()
 	unixMs := time.Now().UnixMilli()
@@ -117,35 +188,35 @@ func (u *upload) uploadNewestView(ctx context.Context) error {
 	if err == nil {
 		err = u.uploadPacks(ctx, view)
 	}
+	if err == nil {
+		costBytes, err = u.uploadLog(ctx, last, unixMs)
+	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	after := u.getHead().LogEnd
-	costBytes, isContinued, err := u.uploadLog(ctx, after, last, unixMs)
-	if err != nil {
-		return err
+	isContinued := u.sentEnd == last
+	if !isContinued && u.sentEnd.Index != 0 {
+		u.config.Logger.Warn("the archived log has a gap, which a new checkpoint will end", "after_index", u.sentEnd.Index, "through_index", last.Index)
 	}
-	if !isContinued && after.Index != 0 {
-		u.config.Logger.Warn("the archived log has a gap, which a new checkpoint will end", "after_index", after.Index, "through_index", last.Index)
-	}
-	var isCheckpointDue bool
-	u.editHead(func(h *head) {
-		if h.LogEnd, h.LogEndMs, h.ReplayBytes = last, unixMs, h.ReplayBytes+costBytes; !isContinued {
-			h.LogStart = last
+	u.sentEnd = last
+	view.Retain()
+	err = u.startStep(ctx, func(waitForEarlier func() error) error {
+		defer view.Release()
+		if err := waitForEarlier(); err != nil {
+			return err
 		}
-		// The checkpoints thus take about as much space as the log, and a restore replays about as much as it copies.
-		isCheckpointDue = !h.isLogRestorable() || h.ReplayBytes > max(h.CheckpointBytes, u.config.MinReplayBytes)
-	})
-	if isCheckpointDue && u.isInCheckpoint.CompareAndSwap(false, true) {
-		view.Retain()
-		replayBytes := u.getHead().ReplayBytes
-		u.tasks.Go(func() error {
-			defer u.isInCheckpoint.Store(false)
-			defer view.Release()
-			return u.uploadCheckpoint(ctx, view, checkpointName{last, unixMs, u.replicaID}, replayBytes)
+		u.editHead(func(h *head) {
+			if h.LogEnd, h.LogEndMs = last, startMs; !isContinued {
+				h.LogStart = last
+			}
 		})
+		u.startCheckpointIfDue(ctx, view, unixMs)
+		return nil
+	})
+	if err != nil {
+		view.Release()
 	}
-	return nil
+	return costBytes, err
 }
 
 // uploadPacks starts again with the first pack if the table differs from that of the head, as after a vouch.
@@ -190,37 +261,42 @@ func (u *upload) uploadPack(ctx context.Context, pack registry.Pack) error {
 	return putBytes(ctx, u.store.bucket, archive.GetPackKey(pack.Name), content)
 }
 
-// uploadLog writes the entries after the position after and through last. isContinued is false if the replica's log lacks after.
-func (u *upload) uploadLog(ctx context.Context, after, last raftlog.EntryID, unixMs int64) (costBytes uint64, isContinued bool, _ error) {
-	if after.Index == 0 || after.Index >= last.Index {
-		return 0, after == last, nil
+// uploadLog starts the writes of the entries through last. sentEnd then differs from last if the replica's log does not continue it.
+func (u *upload) uploadLog(ctx context.Context, last raftlog.EntryID, unixMs int64) (totalCostBytes uint64, _ error) {
+	if u.sentEnd.Index == 0 || u.sentEnd.Index >= last.Index {
+		return 0, nil
 	}
-	first, err := u.config.Replica.ReadCommitted(ctx, after.Index-1)
-	if err != nil || len(first.GetEntries()) == 0 || first.GetEntries()[0].GetTerm() != after.Term {
-		return 0, false, err
+	first, err := u.config.Replica.ReadCommitted(ctx, u.sentEnd.Index-1)
+	if err != nil || len(first.GetEntries()) == 0 || first.GetEntries()[0].GetTerm() != u.sentEnd.Term {
+		return 0, err
 	}
-	var writes errgroup.Group
-	writes.SetLimit(maxConcurrentObjects)
-	for after.Index < last.Index {
-		var chunk *pb.LogChunk
-		if chunk, err = u.readChunk(ctx, after.Index, min(last.Index, (after.Index/entriesPerGroup+1)*entriesPerGroup)); err != nil || chunk == nil {
-			break
+	for u.sentEnd.Index < last.Index {
+		after := u.sentEnd
+		chunk, err := u.readChunk(ctx, after.Index, min(last.Index, (after.Index/entriesPerGroup+1)*entriesPerGroup))
+		if err != nil || chunk == nil {
+			return 0, err
 		}
-		entries := chunk.GetEntries()
+		entries, costBytes := chunk.GetEntries(), uint64(max(proto.Size(chunk), minChunkCostBytes))
 		name := chunkName{after, raftlog.EntryID{Term: entries[len(entries)-1].GetTerm(), Index: after.Index + uint64(len(entries))}, unixMs}
-		after, costBytes = name.last, costBytes+uint64(max(proto.Size(chunk), minChunkCostBytes))
-		writes.Go(func() error {
+		u.sentEnd, totalCostBytes = name.last, totalCostBytes+costBytes
+		err = u.startStep(ctx, func(waitForEarlier func() error) error {
 			content, err := proto.Marshal(chunk)
-			if err != nil {
-				return err
+			if err == nil {
+				err = u.store.putObject(ctx, name.getKey(), content)
 			}
-			return u.store.putObject(ctx, name.getKey(), content)
+			if err == nil {
+				err = waitForEarlier()
+			}
+			if err == nil {
+				u.editHead(func(h *head) { h.LogEnd, h.ReplayBytes = name.last, h.ReplayBytes+costBytes })
+			}
+			return err
 		})
+		if err != nil {
+			return 0, err
+		}
 	}
-	if writeErr := writes.Wait(); writeErr != nil {
-		return 0, false, writeErr
-	}
-	return costBytes, after == last, err
+	return totalCostBytes, nil
 }
 
 // readChunk returns the entries of one object, or nil if the log no longer has the first.
@@ -235,69 +311,4 @@ func (u *upload) readChunk(ctx context.Context, afterIndex, maxIndex uint64) (*p
 		chunk.Entries, afterIndex, byteCount = append(chunk.Entries, entries...), afterIndex+uint64(len(entries)), byteCount+proto.Size(batch)
 	}
 	return chunk, nil
-}
-
-// uploadCheckpoint takes the ReplayBytes of the head at view.
-func (u *upload) uploadCheckpoint(ctx context.Context, view *registry.View, name checkpointName, replayBytes uint64) error {
-	startTime, parts := time.Now(), &partWriter{store: u.store, name: name, pacer: rate.NewLimiter(rate.Inf, targetObjectBytes)}
-	if current := u.getHead(); current.isLogRestorable() {
-		parts.pacer.SetLimit(backgroundBytesPerSecond)
-	}
-	parts.writes, parts.ctx = errgroup.WithContext(ctx)
-	parts.writes.SetLimit(maxConcurrentObjects)
-	err := u.config.WriteCheckpoint(parts, view)
-	if err == nil {
-		parts.flushPart()
-	}
-	if writeErr := parts.writes.Wait(); writeErr != nil {
-		return writeErr
-	}
-	if err == nil {
-		err = u.store.putJSON(ctx, checkpointsDirectory+name.String(), checkpointManifest{parts.partCount})
-	}
-	if err != nil {
-		return err
-	}
-	u.config.Logger.Info("archived a checkpoint", "commit_index", name.last.Index, "bytes", parts.totalBytes, "duration", time.Since(startTime))
-	u.editHead(func(h *head) {
-		h.Checkpoint, h.CheckpointBytes, h.ReplayBytes = name.last, parts.totalBytes, h.ReplayBytes-replayBytes
-		h.RestorableMs = max(h.RestorableMs, name.unixMs)
-	})
-	return nil
-}
-
-// partWriter stores a stream as the parts of a checkpoint.
-type partWriter struct {
-	ctx    context.Context
-	store  epochStore
-	name   checkpointName
-	writes *errgroup.Group
-	pacer  *rate.Limiter
-
-	buffer     []byte
-	partCount  int
-	totalBytes uint64
-}
-
-func (w *partWriter) Write(content []byte) (int, error) {
-	for remaining := content; len(remaining) > 0; {
-		size := min(len(remaining), targetObjectBytes-len(w.buffer))
-		if w.buffer, remaining = append(w.buffer, remaining[:size]...), remaining[size:]; len(w.buffer) == targetObjectBytes {
-			w.flushPart()
-			w.buffer = make([]byte, 0, targetObjectBytes)
-		}
-	}
-	return len(content), w.ctx.Err()
-}
-
-func (w *partWriter) flushPart() {
-	if key, content := w.name.getPartKey(w.partCount), w.buffer; len(content) > 0 {
-		w.buffer, w.partCount, w.totalBytes = nil, w.partCount+1, w.totalBytes+uint64(len(content))
-		w.writes.Go(func() error {
-			if err := w.pacer.WaitN(w.ctx, len(content)); err != nil {
-				return err
-			}
-			return w.store.putObject(w.ctx, key, content)
-		})
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
@@ -71,10 +70,10 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 	}
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentPacks)
-	pacer := rate.NewLimiter(backgroundBytesPerSecond, packcodec.MaxBytes)
+	waitForTurn := u.newBackgroundPacer()
 	for _, pack := range batch {
 		reads.Go(func() error {
-			if err := pacer.WaitN(readCtx, int(pack.Size)); err != nil {
+			if err := waitForTurn(readCtx, int(pack.Size)); err != nil {
 				return err
 			}
 			return u.checkPack(readCtx, bucket, pack)
