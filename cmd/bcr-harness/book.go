@@ -30,7 +30,7 @@ func newBookCommand() *cobra.Command {
 		Long: "On one machine, use `book run`. On several: `book plan` once, `book fund` for each replica and gateway before its first start,\n" +
 			"`book generate` on each generator, and then `book report` with all of their results.",
 	}
-	command.AddCommand(newBookRunCommand(), newBookPlanCommand(), newBookFundCommand(), newBookGenerateCommand(), newBookReportCommand())
+	command.AddCommand(newBookRunCommand(), newBookPlanCommand(), newBookFundCommand(), newBookAgeCommand(), newBookGenerateCommand(), newBookReportCommand())
 	return command
 }
 

@@ -72,7 +72,7 @@ func (h *Harness) buildTemplate(ctx context.Context, template string, config *wo
 func (h *Harness) AgeRegistry(ctx context.Context, config *workload.Workload, seed uint64) (err error) {
 	var aged aging.Config
 	if aged.Genesis, err = genesis.Load(h.options.Running.GenesisPath); err == nil {
-		err = describeRegistry(ctx, h.options.Running.SourceURL, h.options.Running.KeyPath, &aged)
+		err = DescribeRegistry(ctx, h.options.Running.SourceURL, h.options.Running.KeyPath, &aged)
 	}
 	if err == nil {
 		_, err = h.buildAgedState(ctx, h.options.AgedDirectory, h.options.SourceDirectory, config, aged, seed)
@@ -80,8 +80,8 @@ func (h *Harness) AgeRegistry(ctx context.Context, config *workload.Workload, se
 	return err
 }
 
-// describeRegistry sets the checkpoint and the funded account in aged.
-func describeRegistry(ctx context.Context, sourceURL, fundedKeyPath string, aged *aging.Config) error {
+// DescribeRegistry sets the checkpoint and the funded account in aged.
+func DescribeRegistry(ctx context.Context, sourceURL, fundedKeyPath string, aged *aging.Config) error {
 	httpClient, err := client.NewHTTPClient(aged.Genesis.CACertificate)
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func provisionTemplate(ctx context.Context, clusterConfig devnet.Config, aged *a
 		return err
 	}
 	aged.Genesis = started.Genesis
-	err = errors.Join(describeRegistry(ctx, started.SourceURL, started.Layout.FundedKeyPath(), aged), started.Close())
+	err = errors.Join(DescribeRegistry(ctx, started.SourceURL, started.Layout.FundedKeyPath(), aged), started.Close())
 	for _, replica := range started.ListReplicas() {
 		err = errors.Join(err, os.RemoveAll(provision.GetDataDirectory(replica.Directory)))
 	}

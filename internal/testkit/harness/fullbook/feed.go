@@ -11,11 +11,7 @@ import (
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
-const (
-	// genesisCommitIndex has one decision for each funded account, and no other.
-	genesisCommitIndex = 1
-	rangesPerReader    = 8
-)
+const rangesPerReader = 8
 
 // feedCheck compares the decision feed with the book. Its readers take disjoint ranges of commit indexes.
 type feedCheck struct {
@@ -30,16 +26,19 @@ type decidedClaim struct {
 	sealClockMs, settlementClockMs, settlementIndex atomic.Uint64
 }
 
-// checkFeed reads every decision through the commit index of state, from all replicas in turn. Each claim of the book must have one seal
+// checkFeed reads every decision from the start of the load through the commit index of state, from all replicas in turn. Each claim of the book must have one seal
 // and one settlement, and every other claim must be a true one of a series.
 func (r *run) checkFeed(ctx context.Context, registry *client.Client, replicaCount int, state *bcrv1.GetRegistryResponse) checker.Result {
 	check := feedCheck{run: r, indexesByIDPrefix: make(map[uint64]int, len(r.book.Claims)), decided: make([]decidedClaim, len(r.book.Claims))}
 	for index := range r.book.Claims {
 		check.indexesByIDPrefix[r.getRecord(index).IDPrefix] = index
 	}
-	readerCount := readersPerReplica * replicaCount
+	readerCount, startIndex := readersPerReplica*replicaCount, state.GetCommitIndex()
+	for _, generated := range r.results {
+		startIndex = min(startIndex, generated.RegistrySamples[0].CommitIndex)
+	}
 	getRangeEnd := func(rangeCount int) uint64 {
-		return genesisCommitIndex + (state.GetCommitIndex()-genesisCommitIndex)*uint64(rangeCount)/uint64(readerCount*rangesPerReader)
+		return startIndex + (state.GetCommitIndex()-startIndex)*uint64(rangeCount)/uint64(readerCount*rangesPerReader)
 	}
 	result := checkTasks(ctx, "claims", readerCount, readerCount*rangesPerReader, func(rangeIndex int, result *checker.Result) error {
 		from, through := getRangeEnd(rangeIndex)+1, getRangeEnd(rangeIndex+1)
