@@ -9,12 +9,14 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -38,18 +40,22 @@ var (
 // These model 50,000 claims a second.
 const (
 	claimsPerTick, creditMsPerTick = 5000, 100
-	// loadWindowMs keeps 1M claims open.
-	loadWindowMs = 20_000
+	// loadWindowMs keeps 500,000 claims open.
+	loadWindowMs = 10_000
+	// A replica answers the reads of one in replicaCount claims.
+	replicaCount = 5
 	// A proposer has checked a claim proposalLag claims before its seal, and a refutation follows it by refutationLag claims.
 	proposalLag, refutationLag = 10_000, 20_000
 	// One in falseClaimInterval claims omits the event of one of falseWalletCount wallets.
 	falseClaimInterval, falseWalletCount = 50, 1024
 	loadBlockCount                       = 4096
+	// The members of a claim are transfers of loadTokenCount tokens, in a range of up to memberHeightCount blocks.
+	loadTokenCount, memberHeightCount = 8, 10_000_000
 	// syncIntervalBytes is that of package replica.
 	syncIntervalBytes = 32 << 20
 )
 
-// loadCase is a variant of the book's load: conditional claims with the sizes of workloads/standard.json, each bonded by its subject.
+// loadCase is a variant of the book's load: conditional claims with the sizes of workloads/standard.json.
 type loadCase struct {
 	name string
 	// batchSize is the number of the claims of one Apply.
@@ -58,27 +64,28 @@ type loadCase struct {
 	isUniform bool
 	// hasHotAccount makes one account bond 90% of the claims. hasMixedWindows gives each claim one of 8 windows.
 	hasHotAccount, hasMixedWindows bool
-	// hasNewWallets gives each claim a subject that the state has never seen.
+	// hasNewWallets gives each claim a subject that the state has never seen, as the whole book does. Otherwise the subject bonds it.
 	hasNewWallets bool
 	// hasTinyMembers gives a claim at most one member, to save disk space.
 	hasTinyMembers bool
 }
 
 // BenchmarkApply measures a state on disk that has -retained claims. Run it with -benchtime 1x. The times are µs a claim, and
-// include ticks and refutations: serial is the CPU time of the thread that calls Apply, and background that of all others.
+// include ticks and refutations: serial is the CPU time of the thread that calls Apply, reads that of a replica's share of the checks and
+// verdicts, and background that of all others. With -retained 0 -measured 2000000, the first case is the whole book.
 func BenchmarkApply(b *testing.B) {
 	load := newBookLoad(b)
 	load.applyClaims(loadCase{batchSize: 500, isUniform: true, hasTinyMembers: true}, *retainedCount/2)
 	load.applyClaims(loadCase{batchSize: 500, hasTinyMembers: true}, *retainedCount/2)
 	for _, next := range []loadCase{
+		{name: "book", batchSize: 100, isUniform: true, hasNewWallets: true},
 		{name: "zipf", batchSize: 100},
 		{name: "uniform", batchSize: 100, isUniform: true},
 		{name: "hot-account", batchSize: 100, hasHotAccount: true},
 		{name: "mixed-windows", batchSize: 100, hasMixedWindows: true},
-		{name: "batch-10", batchSize: 10},
-		{name: "new-wallets", batchSize: 100, hasNewWallets: true, hasTinyMembers: true},
+		{name: "batch-10", batchSize: 10, isUniform: true, hasNewWallets: true},
 	} {
-		b.Run(next.name, func(b *testing.B) { load.measureClaims(b, next) })
+		b.Run(next.name, func(b *testing.B) { load.measureClaims(b, next, *measuredCount) })
 	}
 	b.Run("reads", load.measureReads)
 	b.Run("restart", load.measureRestart)
@@ -91,10 +98,13 @@ type bookLoad struct {
 	random   *rand.Rand
 	wallets  []common.Address
 	template registry.Seal
-	// memberFilter is that of the claims with members, whose terms are memberTerms.
+	// memberFilter is that of the claims. Each member matches one of memberTerms.
 	memberFilter *claim.Filter
 	memberTerms  []claim.Term
 	proofs       []*ledger.EventProof
+	evaluator    *verdict.Evaluator
+	// unreadSubjects has the subjects of the claims whose verdicts are due after their windows, in seal order.
+	unreadSubjects []common.Address
 	// lastSequences has each wallet's last claim. refutations and indexes are by the claim count at which they are due.
 	lastSequences []registry.Sequence
 	refutations   map[int][]byte
@@ -105,14 +115,14 @@ type bookLoad struct {
 }
 
 type loadTimes struct {
-	serial, wall, longestApply time.Duration
-	logBytes                   int
+	serial, wall, reads, longestApply time.Duration
+	logBytes                          int
 }
 
 func newBookLoad(b *testing.B) *bookLoad {
 	l := &bookLoad{
 		t: b, random: rand.New(rand.NewPCG(1, 2)), wallets: make([]common.Address, *bookSize), lastSequences: make([]registry.Sequence, *bookSize),
-		refutations: make(map[int][]byte), indexes: make(map[int]registry.CommitIndex),
+		refutations: make(map[int][]byte), indexes: make(map[int]registry.CommitIndex), evaluator: verdict.NewEvaluator(nil), // No event is revoked.
 	}
 	l.state = registrytest.New(b, enableSweepQuorum, func(config *registry.Config) {
 		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), *cacheBytes
@@ -130,8 +140,11 @@ func newBookLoad(b *testing.B) *bookLoad {
 	for i := range events {
 		l.proofs = append(l.proofs, l.state.Chain.ProveEvent(ledger.Position{LogIndex: uint32(i)}, loadBlockCount))
 	}
-	l.memberTerms = []claim.Term{{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic1}, {Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic2}}
-	l.memberFilter = l.state.NewFilter(l.memberTerms...)
+	terms, topic0 := []claim.Term{registrytest.Liquidation}, l.drawHash()
+	for i := range loadTokenCount {
+		terms = append(terms, claim.Term{Contract: registrytest.DeriveWallet(-1 - i), Topic0: topic0, Slot: claim.Topic1})
+	}
+	l.memberFilter, l.memberTerms = l.state.NewFilter(terms...), terms[1:]
 	withMembers := l.state.NewClaim(0, 0)
 	withMembers.Filter = l.memberFilter
 	for _, statement := range []*claim.Claim{withMembers, l.state.NewClaim(0, 0)} {
@@ -172,11 +185,32 @@ func (l *bookLoad) drawHash() (hash common.Hash) {
 	return hash
 }
 
+// drawMembers returns the positions and the last matches of memberCount transfers by subject.
+func (l *bookLoad) drawMembers(subject common.Address, memberCount uint32) (members claim.VerifiedMembers) {
+	positions, height := make([]ledger.Position, memberCount), uint64(0)
+	for i := range positions {
+		txIndex := l.random.Uint32N(80)
+		height += 1 + uint64(l.random.ExpFloat64()*memberHeightCount/float64(memberCount))
+		positions[i] = ledger.Position{Height: height, TxIndex: txIndex, LogIndex: txIndex + l.random.Uint32N(2*txIndex+1)}
+	}
+	members.Positions = claim.EncodePositions(positions)
+	var isMatched [loadTokenCount]bool
+	for _, position := range positions[max(len(positions)-4*loadTokenCount, 0):] {
+		if token := l.random.IntN(loadTokenCount); !isMatched[token] {
+			term, recipient := l.memberTerms[token], l.drawHash()
+			event := ledger.Event{Position: position, Contract: term.Contract, Topics: []common.Hash{term.Topic0, common.BytesToHash(subject[:]), common.BytesToHash(recipient[12:])}}
+			event.SetData(common.LeftPadBytes(recipient[:6], common.HashLength))
+			isMatched[token], members.LastMatches = true, append(members.LastMatches, event)
+		}
+	}
+	return members
+}
+
 // drawSeal returns the next claim, which becomes sequence. Apply does not verify its id or its members.
 func (l *bookLoad) drawSeal(selected loadCase, sequence registry.Sequence) *registry.Seal {
 	seal, statement, walletIndex := l.template, *l.template.Claim, l.drawWalletIndex(selected.isUniform)
 	seal.Claim, seal.ID, statement.Salt, statement.WindowMs = &statement, l.drawHash(), l.drawHash(), loadWindowMs
-	statement.ThroughHeight = l.random.Uint64N(loadBlockCount)
+	statement.Filter, statement.ThroughHeight = l.memberFilter, loadBlockCount/2+l.random.Uint64N(loadBlockCount/2)
 	memberCount := l.drawMemberCount()
 	isFalse := l.random.IntN(falseClaimInterval) == 0
 	if isFalse {
@@ -198,8 +232,11 @@ func (l *bookLoad) drawSeal(selected loadCase, sequence registry.Sequence) *regi
 		memberCount = min(memberCount, 1)
 	}
 	if memberCount > 0 {
-		statement.Filter, statement.MemberCount, statement.MembersRoot = l.memberFilter, memberCount, l.drawHash()
-		registrytest.AddRandomMembers(&seal, l.memberTerms...)
+		statement.MemberCount, statement.MembersRoot = memberCount, l.drawHash()
+		seal.Members = l.drawMembers(*statement.Subject, memberCount)
+	}
+	if sequence%replicaCount == 0 {
+		l.unreadSubjects = append(l.unreadSubjects, *statement.Subject)
 	}
 	seal.FirstUnseenSequence = max(l.lastSequences[walletIndex], sequence-min(sequence, proposalLag)) + 1
 	l.lastSequences[walletIndex] = sequence
@@ -246,6 +283,8 @@ func (l *bookLoad) applyClaims(selected loadCase, claimCount int) {
 	synced <- nil
 	for end := l.claimCount + claimCount; l.claimCount < end; {
 		batches := l.buildBatches(selected)
+		var reader sync.WaitGroup
+		reader.Go(l.readBesideTick)
 		startTime, startCPU := time.Now(), readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)
 		for _, entries := range batches {
 			if l.state.Store.HasBacklog() {
@@ -254,13 +293,47 @@ func (l *bookLoad) applyClaims(selected loadCase, claimCount int) {
 			l.applyEntries(entries)
 		}
 		l.serial, l.wall = l.serial+readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)-startCPU, l.wall+time.Since(startTime)
-		if l.unsyncedBytes >= syncIntervalBytes && len(synced) > 0 {
+		if reader.Wait(); l.unsyncedBytes >= syncIntervalBytes && len(synced) > 0 {
 			require.NoError(l.t, <-synced)
 			l.unsyncedBytes = 0
 			go func() { synced <- l.state.Store.Sync() }()
 		}
 	}
 	require.NoError(l.t, <-synced)
+}
+
+// readBesideTick makes a replica's share of the reads for the claims of one tick, each on the newest view.
+func (l *bookLoad) readBesideTick() {
+	const openCount = claimsPerTick * loadWindowMs / creditMsPerTick / replicaCount
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	startCPU := readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)
+	for range claimsPerTick / replicaCount {
+		view, err := l.state.Store.View()
+		if !assert.NoError(l.t, err) {
+			return
+		}
+		if err = l.checkNewClaim(view); err == nil && len(l.unreadSubjects) > openCount {
+			err, l.unreadSubjects = l.readVerdict(view, l.unreadSubjects[0]), l.unreadSubjects[1:]
+		}
+		view.Release()
+		assert.NoError(l.t, err)
+	}
+	l.reads += readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID) - startCPU
+}
+
+func (l *bookLoad) readVerdict(view *registry.View, wallet common.Address) error {
+	_, err := l.evaluator.Evaluate(l.t.Context(), view, &verdict.Policy{Filter: l.memberFilter, TargetHeight: loadBlockCount / 2}, time.Now(), wallet)
+	return err
+}
+
+// checkNewClaim makes the reads of a proposer.
+func (l *bookLoad) checkNewClaim(view *registry.View) error {
+	seal, statement, id := l.template, *l.template.Claim, l.drawHash()
+	statement.Subject, statement.Account = new(common.BytesToAddress(id[:])), l.wallets[l.drawWalletIndex(true)]
+	seal.Claim, seal.FirstUnseenSequence = &statement, view.LastSequence()+1
+	_, _, err := view.GetStoredResult(id)
+	return cmp.Or(err, view.CheckSealCondition(&seal), view.CheckFunds(statement.Account, statement.Bond))
 }
 
 func (l *bookLoad) applyEntries(entries []statemachine.Entry) {
@@ -281,7 +354,7 @@ func (l *bookLoad) applyEntries(entries []statemachine.Entry) {
 	}
 }
 
-func (l *bookLoad) measureClaims(b *testing.B, selected loadCase) {
+func (l *bookLoad) measureClaims(b *testing.B, selected loadCase, claimCount int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if *profilePrefix != "" {
@@ -294,17 +367,19 @@ func (l *bookLoad) measureClaims(b *testing.B, selected loadCase) {
 	l.t, l.loadTimes = b, loadTimes{}
 	initialBackground, initialBytes := getBackgroundTime(b), l.state.Store.GetSizeBytes()
 	initialWritten := readWrittenBytes(b)
-	l.applyClaims(selected, *measuredCount)
-	for unit, duration := range map[string]time.Duration{"serial-µs": l.serial, "wall-µs": l.wall, "background-µs": getBackgroundTime(b) - initialBackground} {
-		b.ReportMetric(duration.Seconds()*1e6/float64(*measuredCount), unit)
+	l.applyClaims(selected, claimCount)
+	for unit, duration := range map[string]time.Duration{
+		"serial-µs": l.serial, "wall-µs": l.wall, "reads-µs": l.reads, "background-µs": getBackgroundTime(b) - initialBackground - l.reads,
+	} {
+		b.ReportMetric(duration.Seconds()*1e6/float64(claimCount), unit)
 	}
 	var usage unix.Rusage
 	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 	b.ReportMetric(l.longestApply.Seconds()*1000, "longest-ms")
-	b.ReportMetric(float64(l.logBytes)/float64(*measuredCount), "log-B")
-	b.ReportMetric((float64(l.state.Store.GetSizeBytes())-float64(initialBytes))/float64(*measuredCount), "state-B")
-	b.ReportMetric(float64(readWrittenBytes(b)-initialWritten)/float64(*measuredCount), "written-B")
+	b.ReportMetric(float64(l.logBytes)/float64(claimCount), "log-B")
+	b.ReportMetric((float64(l.state.Store.GetSizeBytes())-float64(initialBytes))/float64(claimCount), "state-B")
+	b.ReportMetric(float64(readWrittenBytes(b)-initialWritten)/float64(claimCount), "written-B")
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -322,25 +397,14 @@ func (l *bookLoad) measureReads(b *testing.B) {
 	const readCount = 50_000
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	evaluator, view := verdict.NewEvaluator(nil), l.state.View() // No event is revoked.
-	required := &verdict.Policy{Filter: l.template.Claim.Filter, TargetHeight: loadBlockCount / 2}
-	readVerdict := func(isUniform bool) error {
-		_, err := evaluator.Evaluate(b.Context(), view, required, time.Now(), l.wallets[l.drawWalletIndex(isUniform)])
-		return err
-	}
+	view := l.state.View()
 	for _, next := range []struct {
 		unit string
 		read func() error
 	}{
-		{"uniform-verdict-µs", func() error { return readVerdict(true) }},
-		{"zipf-verdict-µs", func() error { return readVerdict(false) }},
-		{"check-µs", func() error {
-			seal, statement := l.template, *l.template.Claim
-			statement.Subject = &l.wallets[l.drawWalletIndex(true)]
-			seal.Claim, statement.Account, seal.FirstUnseenSequence = &statement, *statement.Subject, view.LastSequence()+1
-			_, _, err := view.GetStoredResult(l.drawHash())
-			return cmp.Or(err, view.CheckSealCondition(&seal), view.CheckFunds(statement.Account, statement.Bond))
-		}},
+		{"recent-verdict-µs", func() error { return l.readVerdict(view, l.unreadSubjects[l.random.IntN(len(l.unreadSubjects))]) }},
+		{"zipf-verdict-µs", func() error { return l.readVerdict(view, l.wallets[l.drawWalletIndex(false)]) }},
+		{"check-µs", func() error { return l.checkNewClaim(view) }},
 	} {
 		start := readCPUClock(b, unix.CLOCK_THREAD_CPUTIME_ID)
 		for range readCount {
@@ -353,11 +417,12 @@ func (l *bookLoad) measureReads(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
+// measureRestart reports the time to open the state, and the claims of the window that follows.
 func (l *bookLoad) measureRestart(b *testing.B) {
 	var start time.Time
 	l.state.Restart(func() { start = time.Now() })
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
-	b.ReportMetric(0, "ns/op")
+	l.measureClaims(b, loadCase{name: "restart", batchSize: 500, isUniform: true, hasNewWallets: true}, claimsPerTick*loadWindowMs/creditMsPerTick)
 }
 
 // getBackgroundTime returns the CPU time of the other threads: flushes, compactions and garbage collection.
