@@ -15,6 +15,8 @@ const (
 	busyOrdinal = math.MaxUint32
 
 	minCacheSlotCount = 1 << 8
+	// growthFactor is high, because the page faults of each size cost more than filling it.
+	growthFactor = 4
 	// A row is in one of the probeCount slots from the one that its hash selects.
 	probeCount = 32
 )
@@ -78,7 +80,7 @@ func (s *cacheSlot) storeRow(key slotKey, row Row, ordinal uint32) {
 	s.header.Store(uint64(ordinal)<<32 | uint64(key.suffix))
 }
 
-// cache is a hash table of base rows. One goroutine writes it, and readers take no lock. It doubles up to maxSlotCount, and from
+// cache is a hash table of base rows. One goroutine writes it, and readers take no lock. It grows up to maxSlotCount, and from
 // then on a new row evicts the least recently changed one near it.
 //
 // An address that has a base row is either in the cache, or has its bit in uncached. So most new addresses need no read either.
@@ -91,11 +93,19 @@ type cache struct {
 
 // newCache returns an empty cache that need not grow for expectedRowCount rows.
 func newCache(expectedRowCount, maxSlotCount int) *cache {
-	slotCount := minCacheSlotCount
-	for isOverloaded(expectedRowCount, slotCount) {
-		slotCount *= 2
+	slots := allocateSlots(max(expectedRowCount*8/5, minCacheSlotCount), maxSlotCount)
+	return &cache{slots: slots, maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
+}
+
+// allocateSlots returns maxCount empty slots, divided by growthFactor for as long as minCount remain.
+func allocateSlots(minCount, maxCount int) []cacheSlot {
+	count := maxCount
+	for count/growthFactor >= minCount {
+		count /= growthFactor
 	}
-	return &cache{slots: make([]cacheSlot, min(slotCount, maxSlotCount)), maxSlotCount: maxSlotCount, uncached: make([]atomic.Uint32, max(maxSlotCount/32, 1))}
+	slots := make([]cacheSlot, count)
+	clear(slots) // A page that is read before it is written faults twice, and the second fault interrupts every core.
+	return slots
 }
 
 func isOverloaded(rowCount, slotCount int) bool { return rowCount > slotCount/8*5 }
@@ -140,7 +150,7 @@ func (c *cache) putRow(address common.Address, row Row, ordinal uint32) *cache {
 }
 
 func (c *cache) buildLargerCache() *cache {
-	larger := &cache{slots: make([]cacheSlot, 2*len(c.slots)), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
+	larger := &cache{slots: allocateSlots(len(c.slots)+1, c.maxSlotCount), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
 	for i := range c.slots {
 		if slot := &c.slots[i]; slot.header.Load() != 0 {
 			larger.insertRow(slot.loadAddress(), slot.loadRow(), getOrdinal(slot.header.Load()))
