@@ -20,5 +20,5 @@ plugins:
       - bcr.internal.registry.v1.Pack
       - bcr.internal.registry.v1.ProvenEvents
       - bcr.internal.sealing.v1.CandidateBatch
-      - bcr.internal.registry.v1.Seal
+      - bcr.internal.registry.v1.Claim
       - bcr.internal.registry.v1.SealBatch

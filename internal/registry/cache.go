@@ -7,8 +7,8 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/outcometable"
 	"github.com/wuyan-lending/bcr/internal/registry/recentclaims"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 	"github.com/wuyan-lending/bcr/internal/registry/statuscounts"
-	"github.com/wuyan-lending/bcr/ledger"
 )
 
 // The marks of a writerCache reach back further than the index of the claims keeps entries in memory.
@@ -27,7 +27,8 @@ type writerCache struct {
 	prefetches   prefetch.Queue
 	decodedSeals []decodedSeal
 	dueClaims    []recentclaims.Terms
-	events       []ledger.Event
+	eventDecoder sealcodec.EventDecoder
+	packedEvents []byte
 	provenEvents registrypb.ProvenEvents
 }
 

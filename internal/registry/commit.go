@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
 )
 
@@ -19,6 +20,8 @@ const maxInlineWriteCount = 12
 type pendingNode struct {
 	span Span
 	head walletrecord.Head
+	// inlineEvents shares the memory of the entry.
+	inlineEvents sealcodec.Events
 }
 
 // pendingWrites is the input of a commit.
@@ -29,6 +32,7 @@ type pendingWrites struct {
 
 func (w *pendingWrites) discardWrites() {
 	w.ClearWrites()
+	clear(w.nodes)
 	w.nodes = w.nodes[:0]
 }
 
@@ -115,7 +119,7 @@ func (d *database) appendNodes(nodes []pendingNode, extents *claimlog.Extents) (
 			}
 		}
 		if encoded = encoded[:0]; next.span.ClaimCount > 0 {
-			encoded = next.head.AppendNode(encoded, &next.span, record)
+			encoded = append(next.head.AppendNode(encoded, &next.span, record), next.inlineEvents...)
 		}
 		err = d.claims.AppendValue(extents, claimlog.WalletNodes, uint64(next.span.LastSequence), encoded)
 	}

@@ -3,8 +3,8 @@ package registry
 import (
 	"sync"
 
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 )
 
 // GetEvictedThrough returns the last claim whose positions are evicted. It never decreases within a log.
@@ -37,7 +37,7 @@ func (t *transaction) stopEviction() {
 
 // FindPositions returns the member positions of the claim with sequence. It returns nil if the claim has no members, and also if this
 // replica has deleted them. claim.Members.ListPositions then gives them.
-func (v *View) FindPositions(sequence Sequence) (claim.Positions, error) {
+func (v *View) FindPositions(sequence Sequence) (sealcodec.Positions, error) {
 	if sequence == 0 || sequence > v.GetEvictedThrough() {
 		return v.getClaimValue(claimlog.Positions, sequence)
 	}

@@ -22,8 +22,8 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// The positions of a large claim take about a fifth of a segment.
-const segmentBytes, largeMemberCount = 4 << 10, 250
+// The positions of a large claim take at least minPositionBytes, and about a fifth of a segment.
+const segmentBytes, largeMemberCount, minPositionBytes = 4 << 10, 1500, 750
 
 func useSmallSegments(config *registry.Config) { config.SegmentBytes = segmentBytes }
 
@@ -111,7 +111,7 @@ func TestEvictedPositionsStayWithinTheCacheAndOutOfSnapshots(t *testing.T) {
 		settleLargeClaims(state, 40)
 		sizeBefore := len(writeSnapshot(t, state))
 		state.VerifyPacks(0)
-		require.Less(t, len(writeSnapshot(t, state)), sizeBefore-40*3*largeMemberCount)
+		require.Less(t, len(writeSnapshot(t, state)), sizeBefore-40*minPositionBytes)
 		require.NoError(t, state.Store.Sync())
 		require.InDelta(t, cachedSegmentCount+1.5, len(listPositionSegments(t, state)), 0.5)
 		state.Restart(func() {})
@@ -125,7 +125,7 @@ func TestStateSizeOmitsTheCachedPositions(t *testing.T) {
 	state := newLargeRegistry(t, func(config *registry.Config) { config.PositionCacheBytes = 1 << 30 })
 	settleLargeClaims(state, 100)
 	require.NoError(t, state.Store.Sync())
-	maxSize := state.Store.GetSizeBytes() - 90*3*largeMemberCount
+	maxSize := state.Store.GetSizeBytes() - 90*minPositionBytes
 	state.VerifyPacks(0)
 	require.NoError(t, state.Store.Sync())
 	require.Less(t, state.Store.GetSizeBytes(), maxSize)
@@ -198,7 +198,7 @@ func applyEvictingLog(t *testing.T, seed uint64, roundCount int, edits ...func(*
 	log := registrytest.NewRandomLog(t, seed, 4, edits...)
 	log.ApplySteps(50)
 	log.RulesVersion, log.MaxBatchSize = statemachine.RulesVersion, 10
-	log.AddBlocks(6, slices.Repeat([]ledger.Event{ledgertest.NewEvent(registrytest.Liquidation, registrytest.DeriveWallet(0))}, 30)...)
+	log.AddBlocks(6, slices.Repeat([]ledger.Event{ledgertest.NewEvent(registrytest.Liquidation, registrytest.DeriveWallet(0))}, 180)...)
 	for round := range roundCount {
 		log.ApplySteps(15)
 		log.MustApply(registry.EncodeSweepQuorum(claim.SweepQuorum{}))

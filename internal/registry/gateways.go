@@ -61,8 +61,8 @@ func (r *reader) CheckGateway(gatewayID uint64) error {
 
 // checkGatewayVerification refuses a seal from a gateway that is revoked, or whose headers are not this registry's. Each
 // refusal is retryable and thus not stored, because it says nothing about the claim.
-func (t *transaction) checkGatewayVerification(seal pendingSeal) error {
-	verification, record := seal.context.GetGatewayVerification(), seal.GetClaim()
+func (t *transaction) checkGatewayVerification(seal *pendingSeal) error {
+	verification, record := seal.context.GetGatewayVerification(), seal.Claim
 	if verification == nil {
 		return nil
 	}

@@ -6,12 +6,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/packedproof"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -87,7 +87,7 @@ func (c storedClaim) isRefutedBy(event *ledger.Event) bool {
 
 // recordOmission indexes a proven event that target omits, and removes target from the coverage of its series.
 func (t *transaction) recordOmission(target storedClaim, event *ledger.Event) error {
-	if err := t.putMatches(target.record, []ledger.Event{*event}, [][]byte{event.AppendPacked(nil)}); err != nil || !target.isInSeries() {
+	if err := t.putMatches(target.record, []ledger.Event{*event}); err != nil || !target.isInSeries() {
 		return err
 	}
 	isRemoved, err := t.removeSeriesClaim(target)
@@ -175,7 +175,7 @@ func (t *transaction) recordUnverifiedEvidence(target storedClaim, event *ledger
 	}
 	if stored == nil {
 		t.putBytes(key, unverifiedEvidence)
-		err = t.putMatches(target.record, []ledger.Event{*event}, [][]byte{event.AppendPacked(nil)})
+		err = t.putMatches(target.record, []ledger.Event{*event})
 	}
 	return Result{NeedsPositions: true}, err
 }
@@ -238,16 +238,19 @@ func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omissio
 	if err != nil {
 		return nil, err
 	}
-	var members claim.Positions
+	var members sealcodec.Positions
 	if record.GetMemberCount() > 0 && !r.hasEvictedPositions(target) {
 		if members, err = r.getClaimValue(claimlog.Positions, target.sequence); err != nil {
 			return nil, err
 		}
+	}
+	if !members.Contains(proof.Event.Position) {
+		members = nil // Only the refusal of a member needs all of them, for its index.
 	}
 	checkpoint, err := r.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
 	if err != nil {
 		return nil, err
 	}
 	scope := getScope(record, r.settings.Source.ID, filter)
-	return &proof, scope.VerifyOmission(r.settings.Source, checkpoint, members, &proof)
+	return &proof, scope.VerifyOmission(r.settings.Source, checkpoint, members.Decompress(), &proof)
 }

@@ -6,7 +6,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/registry/addresstable"
 	"github.com/wuyan-lending/bcr/internal/registry/matchindex"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
+	"github.com/wuyan-lending/bcr/internal/registry/walletrecord"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -20,32 +23,60 @@ type (
 // NewEventQuery prepares filter.
 func NewEventQuery(filter *claim.Filter) EventQuery { return matchindex.NewQuery(filter) }
 
+// getMatchIndex returns an index without inline events, which rules versions 0 to 4 do not have.
 func (r *reader) getMatchIndex() matchindex.Index {
-	return matchindex.Index{Tables: &r.tables, IsRevoked: r.settings.IsRevoked}
+	return matchindex.Index{Tables: &r.tables, HasKeys: true, IsRevoked: r.settings.IsRevoked}
 }
 
-// mayHaveEvent reports false only if the wallet has no proven event that matches query. It reads no table.
-func (w *WalletReader) mayHaveEvent(query EventQuery) (bool, error) {
+// loadMatchIndex returns the wallet's index, which is valid until the next call. It is empty if the row rules out a match of query.
+func (w *WalletReader) loadMatchIndex(query EventQuery) (matchindex.Index, error) {
 	row, err := w.loadRow()
-	return err == nil && query.MayMatch(row.TopicFilter), err
+	if err != nil || !query.MayMatch(row.TopicFilter) {
+		return matchindex.Index{}, err
+	}
+	index := w.view.getMatchIndex()
+	if index.HasKeys = row.MatchStorage != addresstable.InlineOnly; row.MatchStorage != addresstable.KeysOnly {
+		index.Inline, err = w.loadInlineEvents(getHead(row))
+	}
+	return index, err
+}
+
+func (w *WalletReader) loadInlineEvents(head walletrecord.Head) (inline matchindex.InlineEvents, _ error) {
+	first, encoded, err := walletrecord.ReadInlineEvents(w.readNode, head)
+	if err != nil {
+		return inline, w.view.database.RecordFailure(err)
+	}
+	filter, err := w.view.GetFilter(first.FilterID)
+	if err != nil {
+		return inline, err
+	}
+	if w.eventDecoder == nil {
+		w.eventDecoder = eventDecoders.Get().(*sealcodec.EventDecoder)
+	}
+	inline.ClaimID, inline.AttestorEpoch = first.ClaimID, first.MinAttestorEpoch
+	if inline.Events, err = w.eventDecoder.DecodeEvents(filter, &w.wallet, encoded); err != nil || len(encoded) == 0 {
+		return inline, w.view.database.RecordCorruption("inline events of claim %d are missing or malformed", first.LastSequence)
+	}
+	return inline, nil
 }
 
 // NarrowQuery returns the part of query that can match a proven event of the wallet. It is empty if none does, and valid only
 // for that wallet in this view.
 func (w *WalletReader) NarrowQuery(query EventQuery) (EventQuery, error) {
-	if mayMatch, err := w.mayHaveEvent(query); !mayMatch {
+	index, err := w.loadMatchIndex(query)
+	if err != nil {
 		return nil, err
 	}
-	return w.view.getMatchIndex().NarrowQuery(&w.keys, w.wallet, query)
+	return index.NarrowQuery(&w.keys, w.wallet, query)
 }
 
 // FindEvent returns the latest indexed event of the wallet that matches query at or after firstHeight, or nil. A seal indexes
 // only its last matches, so with hasRevokedMatch a later event may be among the other members. Package provenset finds those.
 func (w *WalletReader) FindEvent(query EventQuery, firstHeight uint64) (proven *ProvenEvent, hasRevokedMatch bool, _ error) {
-	if mayMatch, err := w.mayHaveEvent(query); !mayMatch {
+	index, err := w.loadMatchIndex(query)
+	if err != nil {
 		return nil, false, err
 	}
-	index := w.view.getMatchIndex()
 	latest, hasRevokedMatch, err := index.FindLatest(&w.keys, w.wallet, query, firstHeight)
 	if latest != nil && err == nil {
 		proven, err = index.LoadEvent(*latest)
@@ -70,7 +101,9 @@ func (v *View) ListProvenEvents(
 func (v *View) ListEventsWithClaims(
 	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
 ) ([]ProvenEvent, error) {
-	matches, err := v.listMatches(wallet, query, start, throughHeight, maxCount)
+	reader := v.newReaderOf(wallet)
+	defer reader.Close()
+	index, matches, err := reader.listMatches(query, start, throughHeight, maxCount)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +112,7 @@ func (v *View) ListEventsWithClaims(
 		if err := yield(); err != nil {
 			return nil, err
 		}
-		proven, err := v.getMatchIndex().LoadEvent(match)
+		proven, err := index.LoadEvent(match)
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +125,9 @@ func (v *View) ListEventsWithClaims(
 func (v *View) ListEventPositions(
 	wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int, yield func() error,
 ) ([]ledger.Event, error) {
-	matches, err := v.listMatches(wallet, query, start, throughHeight, maxCount)
+	reader := v.newReaderOf(wallet)
+	defer reader.Close()
+	_, matches, err := reader.listMatches(query, start, throughHeight, maxCount)
 	events := make([]ledger.Event, len(matches))
 	for i, match := range matches {
 		events[i].Position = match.Position
@@ -100,9 +135,11 @@ func (v *View) ListEventPositions(
 	return events, cmp.Or(err, yield())
 }
 
-func (v *View) listMatches(wallet common.Address, query EventQuery, start ledger.Position, throughHeight uint64, maxCount int) ([]matchindex.Match, error) {
-	if row, err := v.getRow(wallet); err != nil || !query.MayMatch(row.TopicFilter) {
-		return nil, err
+func (w *WalletReader) listMatches(query EventQuery, start ledger.Position, throughHeight uint64, maxCount int) (matchindex.Index, []matchindex.Match, error) {
+	index, err := w.loadMatchIndex(query)
+	if err != nil {
+		return index, nil, err
 	}
-	return v.getMatchIndex().ListMatches(wallet, query, start, throughHeight, maxCount)
+	matches, err := index.ListMatches(w.wallet, query, start, throughHeight, maxCount)
+	return index, matches, err
 }

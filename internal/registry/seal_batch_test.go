@@ -172,5 +172,5 @@ func TestEmptyClaimAddsFewBytesToABatch(t *testing.T) {
 		Gateway: registry.Gateway{ID: 1, RegistryEpoch: 1}, AbsentAtIndex: 10_000_000, FirstUnseenSequence: 6_000_000,
 	}
 	sizeOfOne := len(registry.EncodeSealBatch(nil, []*registry.Seal{seal}))
-	require.LessOrEqual(t, len(registry.EncodeSealBatch(nil, []*registry.Seal{seal, seal}))-sizeOfOne, 212)
+	require.LessOrEqual(t, len(registry.EncodeSealBatch(nil, []*registry.Seal{seal, seal}))-sizeOfOne, 150)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
@@ -21,6 +22,8 @@ type Seal struct {
 	Claim     *claim.Claim
 	Signature claim.Signature
 	Members   claim.VerifiedMembers
+	// CompressedPositions, unless it is nil, takes the place of Members.Positions.
+	CompressedPositions sealcodec.Positions
 	// Checkpoint is the committed checkpoint under which the members were verified.
 	Checkpoint ledger.Checkpoint
 	// ThroughTimestamp is the timestamp of the block at Claim.ThroughHeight.
@@ -51,11 +54,12 @@ func (s *Seal) listEvents() []ledger.Event {
 	return events
 }
 
-func (s *Seal) packEvents() (packed [][]byte) {
-	for _, event := range s.listEvents() {
-		packed = append(packed, event.AppendPacked(nil))
+// CompressPositions returns the positions of the members in the form of the log.
+func (s *Seal) CompressPositions() sealcodec.Positions {
+	if s.CompressedPositions != nil {
+		return s.CompressedPositions
 	}
-	return packed
+	return sealcodec.CompressPositions(s.Members.Positions)
 }
 
 // buildRecord returns the fields of the record of seal that every rules version takes from the command.
@@ -108,23 +112,23 @@ func (s *Seal) hasSameContext(other *Seal) bool {
 // EncodeSealBatch returns the command that seals from 1 to MaxBatchSealCount claims, and moves their bonds to escrow. pack holds
 // the body of each claim with members, and is nil if none has any. The command's Result has one element of Seals for each claim.
 func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
-	batch := &registrypb.SealBatch{Pack: pack.toProto(), Seals: make([][]byte, len(seals))}
+	batch := &registrypb.SealBatch{Pack: pack.toProto(), SealCount: uint32(len(seals))}
+	const typicalSealBytes = 768
+	encoder := sealcodec.Encoder{Encoded: make([]byte, 0, len(seals)*typicalSealBytes)}
 	var firstOfContext []*Seal
-	for i, seal := range seals {
+	for _, seal := range seals {
 		contextIndex := slices.IndexFunc(firstOfContext, seal.hasSameContext)
 		if contextIndex < 0 {
 			contextIndex, firstOfContext, batch.Contexts = len(firstOfContext), append(firstOfContext, seal), append(batch.Contexts, buildContext(seal))
 		}
-		message := &registrypb.Seal{
-			Claim: buildRecord(seal), ContextIndex: uint32(contextIndex), IsAllWallet: seal.Claim.IsAllWallet(),
-			Positions: seal.Members.Positions, Events: seal.packEvents(),
+		record := buildRecord(seal)
+		record.Signature, record.BodyOffset, record.BodySize = seal.Signature[:], seal.BodyOffset, seal.BodySize
+		encoder.AddSeal(&sealcodec.Seal{
+			Claim: record, ContextIndex: uint64(contextIndex), IsAllWallet: seal.Claim.IsAllWallet(),
+			Positions: seal.CompressPositions(), Events: sealcodec.EncodeEvents(seal.Claim.Filter, seal.Claim.Subject, seal.listEvents()),
 			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence), EventVersion: uint32(seal.EventVersion),
-		}
-		message.Claim.Signature, message.Claim.BodyOffset, message.Claim.BodySize = seal.Signature[:], seal.BodyOffset, seal.BodySize
-		if subject := seal.Claim.Subject; subject != nil && *subject == seal.Claim.Account {
-			message.IsSubjectAccount, message.Claim.Subject = true, nil
-		}
-		batch.Seals[i] = registrypb.AppendEncoded(nil, message)
+		})
 	}
+	batch.Seals = encoder.Encoded
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
 }

@@ -93,16 +93,16 @@ func (w *flushCounter) Flush() error {
 }
 
 func TestSnapshotWithABaseGrowsOnlyWithWhatItsReceiverMissed(t *testing.T) {
-	source, receiver, walletCount := newRegistry(t), registrytest.New(t), 0
+	source, receiver, claimNumber := newRegistry(t), registrytest.New(t), 0
 	settleClaims := func(claimCount int) {
 		source.ReplayEntries(source.BuildSealEntries(source.NewClaim(0, 20), claimCount, func(statement *claim.Claim) {
-			walletCount++
-			statement.Subject, statement.MemberCount = new(registrytest.DeriveWallet(walletCount)), 1
+			claimNumber++
+			statement.Subject, statement.MemberCount = new(registrytest.DeriveWallet(claimNumber/2)), 1 // Only the second claim of a wallet has keys.
 		}))
 		source.AdvanceClock(windowMs)
 	}
 	var snapshot flushCounter
-	for _, historyCount := range []int{100, 15_000} {
+	for _, historyCount := range []int{100, 24_000} {
 		settleClaims(historyCount)
 		baseBytes := len(writeSnapshot(t, source))
 		require.NoError(t, receiver.Store.RestoreSnapshot(bytes.NewReader(writeSnapshotFor(t, source, receiver))))

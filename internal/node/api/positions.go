@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 )
 
@@ -17,7 +18,7 @@ const maxPositionFetches, positionSlotTimeout = 16, time.Second
 
 // locatedPositions is the positions of a claim's members, or else the body that gives them. A read from the archive thus holds no view.
 type locatedPositions struct {
-	positions claim.Positions
+	positions sealcodec.Positions
 	body      registry.Body
 }
 
@@ -31,7 +32,7 @@ func locatePositions(view *registry.View, sequence registry.Sequence) (located l
 // loadPositions fails with apierror.Unavailable if the positions are evicted and nothing supplies the body. The caller holds no worker.
 func (s *backend) loadPositions(ctx context.Context, located locatedPositions) (claim.Positions, error) {
 	if located.body.MemberCount == 0 {
-		return located.positions, nil
+		return located.positions.Decompress(), nil
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, positionSlotTimeout)
 	defer cancel()

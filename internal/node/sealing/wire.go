@@ -57,7 +57,7 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 			}
 		}
 		if members := &candidate.Members; candidate.IsProposable() { // No check needs the rest.
-			message.Signature, message.Members.Positions = candidate.Signature[:], members.Positions
+			message.Signature, message.Members.Positions = candidate.Signature[:], candidate.CompressPositions()
 			message.Members.BodyOffset, message.Members.BodySize = candidate.BodyOffset, candidate.BodySize
 			for i := range members.LastMatches {
 				message.Members.LastMatches = members.LastMatches[i].AppendPacked(message.Members.LastMatches)
@@ -144,7 +144,7 @@ func decodeCandidate(message *sealingpb.Candidate, filters []*claim.Filter, chec
 	candidate.PrecedingTimestamp, candidate.MembersSize = members.GetPrecedingTimestamp(), int(members.GetMembersSize())
 	candidate.BodyOffset, candidate.BodySize = members.GetBodyOffset(), members.GetBodySize()
 	copy(candidate.Signature[:], message.GetSignature())
-	candidate.Members = claim.VerifiedMembers{Body: members.GetBody(), Positions: members.GetPositions()}
+	candidate.Members, candidate.CompressedPositions = claim.VerifiedMembers{Body: members.GetBody()}, members.GetPositions()
 	var matchesErr, bodyErr error
 	if len(members.GetLastMatches()) > 0 {
 		candidate.Members.LastMatches, matchesErr = claim.Members(members.GetLastMatches()).Decode()

@@ -98,7 +98,8 @@ func (m *mockCluster) GetClaim(_ context.Context, request *bcrv1.GetClaimRequest
 	sequence, _ := m.view.FindClaim(common.HexToHash(request.GetClaimId()))
 	var positions claim.Positions
 	if request.GetIncludePositions() {
-		positions, _ = m.view.FindPositions(sequence)
+		stored, _ := m.view.FindPositions(sequence)
+		positions = stored.Decompress()
 	}
 	sealed, err := m.view.GetClaim(sequence)
 	return applyTamper(m, &bcrv1.GetClaimResponse{Claim: sealed, Positions: positions}, err)

@@ -20,13 +20,24 @@ type Row struct {
 	Available, Escrowed uint64
 	LastSequence        uint64
 	TopicFilter         uint64
-	UngroupedCount      uint32
+	UngroupedCount      uint16
+	MatchStorage        MatchStorage
 	HasLoss             bool
 	// MatchCount is below MatchCountModulus.
 	MatchCount uint32
 }
 
-// MatchCountModulus lets Row.MatchCount share a word with two other fields.
+// MatchStorage says where the proven events of an address are listed. See package matchindex.
+type MatchStorage uint8
+
+// The values are part of the format.
+const (
+	KeysOnly MatchStorage = iota
+	InlineOnly
+	InlineAndKeys
+)
+
+// MatchCountModulus lets Row.MatchCount share a word with three other fields.
 const MatchCountModulus = 1 << 31
 
 const (
@@ -36,7 +47,7 @@ const (
 )
 
 func (r *Row) packWords() [rowWordCount]uint64 {
-	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount) | uint64(r.MatchCount)<<33}
+	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount) | uint64(r.MatchStorage)<<16 | uint64(r.MatchCount)<<33}
 	if r.HasLoss {
 		words[rowWordCount-1] |= 1 << 32
 	}
@@ -44,13 +55,13 @@ func (r *Row) packWords() [rowWordCount]uint64 {
 }
 
 func unpackRow(words [rowWordCount]uint64) Row {
-	return Row{words[0], words[1], words[2], words[3], uint32(words[4]), words[4]>>32&1 != 0, uint32(words[4] >> 33)}
+	return Row{words[0], words[1], words[2], words[3], uint16(words[4]), MatchStorage(words[4] >> 16), words[4]>>32&1 != 0, uint32(words[4] >> 33)}
 }
 
 func (r *Row) appendEncoded(dst []byte) []byte {
 	message := registrypb.AddressRow{
-		Available: r.Available, Escrowed: r.Escrowed, LastSequence: r.LastSequence, TopicFilter: r.TopicFilter, UngroupedCount: r.UngroupedCount, HasLoss: r.HasLoss,
-		MatchCount: r.MatchCount,
+		Available: r.Available, Escrowed: r.Escrowed, LastSequence: r.LastSequence, TopicFilter: r.TopicFilter, UngroupedCount: uint32(r.UngroupedCount), HasLoss: r.HasLoss,
+		MatchCount: r.MatchCount, MatchStorage: uint32(r.MatchStorage),
 	}
 	// Through registrypb.AppendEncoded, message would be allocated.
 	dst = slices.Grow(dst, maxRowBytes)
@@ -63,7 +74,9 @@ func decodeRow(value []byte) (Row, error) {
 	if err := message.UnmarshalVTUnsafe(value); err != nil {
 		return Row{}, fmt.Errorf("%w: row %x of the address table: %w", failstop.ErrCorrupt, value, err)
 	}
-	return Row{message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, message.UngroupedCount, message.HasLoss, message.MatchCount}, nil
+	return Row{
+		message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, uint16(message.UngroupedCount), MatchStorage(message.MatchStorage), message.HasLoss, message.MatchCount,
+	}, nil
 }
 
 func makeBaseKey(dst []byte, address common.Address) []byte {

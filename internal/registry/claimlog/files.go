@@ -36,7 +36,7 @@ const (
 	Records
 	// Packs has a registrypb.Pack for every pack.
 	Packs
-	// Positions has a claim.Positions.
+	// Positions has a sealcodec.Positions.
 	Positions
 	// WalletNodes has the nodes of package walletrecord.
 	WalletNodes

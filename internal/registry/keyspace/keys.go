@@ -37,7 +37,7 @@ const (
 	EvidenceTable    Table = 'l'                     // sequence, height, log index -> (), or 1 while the event may be a member
 	SeriesClaimTable Table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
 	BackfillTable    Table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
-	PositionsTable   Table = 'p'                     // sequence -> claim.Positions
+	PositionsTable   Table = 'p'                     // sequence -> sealcodec.Positions
 	ConditionTable   Table = 'q'                     // account, filter hash, subject -> sequence of the last conditional seal of rules version 4
 	RotationTable    Table = 'r'                     // attestor epoch -> Rotation
 	SettlementTable  Table = 's'                     // last sequence, first sequence unless it is the last -> Settlement

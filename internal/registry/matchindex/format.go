@@ -4,7 +4,7 @@
 //	value: attestor epoch, commit index, and chunk<<32 | ordinal of the event in keyspace.EventTable
 //
 // The latest event of a kind is first. Earlier ones are not deleted, so a write needs no read, and an unfreeze
-// that revokes the latest event uncovers the one before it.
+// that revokes the latest event uncovers the one before it. The matches of a wallet's first claim may be InlineEvents instead.
 package matchindex
 
 import (
@@ -82,7 +82,9 @@ type Match struct {
 	// Position has only the height and the log index.
 	Position      ledger.Position
 	attestorEpoch uint64
-	location      Location
+	// location is set unless inlineEvent is.
+	location    Location
+	inlineEvent *ledger.Event
 }
 
 // decodeMatch takes the position from the end of key.

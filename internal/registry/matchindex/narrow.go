@@ -13,10 +13,8 @@ import (
 // maxRetainedMatches bounds the keys of one kind that NarrowQuery reads.
 const maxRetainedMatches = 32
 
-// NarrowQuery returns the kinds of query of which wallet has a match, revoked or not. A seal indexes a member of each kind that it
-// has, so the result selects the same events as query. It is valid only for wallet in x, because it retains the matches of each kind
-// that has few, which ListMatches then need not read.
-func (x Index) NarrowQuery(cursor *keyspace.WalletCursor, wallet common.Address, query Query) (narrowed Query, _ error) {
+// narrowToKeys is NarrowQuery without the inline events.
+func (x Index) narrowToKeys(cursor *keyspace.WalletCursor, wallet common.Address, query Query) (narrowed Query, _ error) {
 	for cursor.ResetTarget(keyspace.MatchSection, wallet); len(query) > 0; {
 		key, _, err := cursor.AdvanceToTarget(keyspace.MatchSection, KeySize, ValueSize)
 		if key == nil {

@@ -22,7 +22,7 @@ type queryKind struct {
 	key       []byte
 	slots     claim.SlotMask
 	topicBits uint64
-	// If isRetained, matches has all that are not revoked. Only NarrowQuery sets them.
+	// If isRetained, matches has all keys that are not revoked. Only NarrowQuery sets them.
 	isRetained bool
 	matches    []Match
 }
@@ -60,9 +60,12 @@ type ProvenEvent struct {
 	ClaimID common.Hash
 }
 
-// Index reads the matches of one state.
+// Index reads the matches of one wallet in one state.
 type Index struct {
 	Tables *keyspace.Reader
+	// Without HasKeys, every match is in Inline.
+	HasKeys bool
+	Inline  InlineEvents
 	// IsRevoked reports whether an unfreeze withdrew what attestorEpoch attested at height.
 	IsRevoked func(attestorEpoch, height uint64) bool
 }
@@ -75,9 +78,9 @@ func compareMatches(left, right Match) int {
 	return cmp.Or(cmp.Compare(left.Position.Height, right.Position.Height), cmp.Compare(left.Position.LogIndex, right.Position.LogIndex))
 }
 
-// FindLatest returns the latest unrevoked match of wallet for query at or after firstHeight, or nil. It alternates between the
-// query and the wallet's keys, so the smaller of the two bounds its cost.
-func (x Index) FindLatest(cursor *keyspace.WalletCursor, wallet common.Address, query Query, firstHeight uint64) (latest *Match, hasRevokedMatch bool, _ error) {
+// findLatestKey is FindLatest without the inline events. It alternates between the query and the wallet's keys, so the smaller of
+// the two bounds its cost.
+func (x Index) findLatestKey(cursor *keyspace.WalletCursor, wallet common.Address, query Query, firstHeight uint64) (latest *Match, hasRevokedMatch bool, _ error) {
 	for cursor.ResetTarget(keyspace.MatchSection, wallet); ; {
 		key, value, err := cursor.AdvanceToTarget(keyspace.MatchSection, KeySize, ValueSize)
 		if key == nil {
@@ -104,7 +107,7 @@ func (x Index) FindLatest(cursor *keyspace.WalletCursor, wallet common.Address, 
 	}
 }
 
-// IsLatest reports whether event is later than every unrevoked match of its group for wallet.
+// IsLatest reports whether event is later than every unrevoked key of its group for wallet.
 func (x Index) IsLatest(wallet common.Address, event *ledger.Event) (bool, error) {
 	eventKey, isLatest := AppendKey(nil, wallet, event), true
 	err := x.Tables.ScanRange(eventKey[:positionOffset], append(eventKey, 0), func(key, value []byte) (bool, error) {
@@ -114,8 +117,8 @@ func (x Index) IsLatest(wallet common.Address, event *ledger.Event) (bool, error
 	return isLatest, err
 }
 
-// ListMatches returns the first maxCount unrevoked matches of wallet for query, from the height and log index of start through throughHeight.
-func (x Index) ListMatches(wallet common.Address, query Query, start ledger.Position, throughHeight uint64, maxCount int) (matches []Match, _ error) {
+// listKeys is ListMatches without the inline events.
+func (x Index) listKeys(wallet common.Address, query Query, start ledger.Position, throughHeight uint64, maxCount int) (matches []Match, _ error) {
 	if !slices.ContainsFunc(query, func(kind queryKind) bool { return !kind.isRetained }) {
 		for _, kind := range query {
 			matches = append(matches, kind.matches...)
@@ -165,6 +168,9 @@ func (x Index) readGroup(iterator *pebble.Iterator, group []byte, throughHeight 
 
 // LoadEvent returns the event of match.
 func (x Index) LoadEvent(match Match) (*ProvenEvent, error) {
+	if match.inlineEvent != nil {
+		return &ProvenEvent{Event: match.inlineEvent.Clone(), ClaimID: x.Inline.ClaimID}, nil
+	}
 	var stored registrypb.ProvenEvents
 	location := match.location
 	if err := x.Tables.RequireMessage(location.MakeChunkKey(), &stored); err != nil {

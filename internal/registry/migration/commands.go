@@ -4,14 +4,15 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/registry/outcometable"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 )
 
 // ConvertSingleSeal returns the parts of a batch that equal the seal of an entry of rules versions 0 to 4. An external body is a
-// pack of its own, and pack is nil without one.
-func ConvertSingleSeal(single *registrypb.SingleSeal) (_ *registrypb.Seal, _ *registrypb.SealContext, pack *registrypb.PackReference) {
+// pack of its own, and pack is nil without one. The seal lacks the events.
+func ConvertSingleSeal(single *registrypb.SingleSeal) (_ sealcodec.Seal, _ *registrypb.SealContext, pack *registrypb.PackReference) {
 	record := single.GetClaim()
-	seal := &registrypb.Seal{
-		Claim: record, IsAllWallet: single.GetIsAllWallet(), Positions: single.GetPositions(), Events: single.GetEvents(),
+	seal := sealcodec.Seal{
+		Claim: record, IsAllWallet: single.GetIsAllWallet(), Positions: single.GetPositions(),
 		AbsentAtIndex: single.GetAbsentAtIndex(), FirstUnseenSequence: single.GetFirstUnseenSequence(),
 	}
 	context := &registrypb.SealContext{

@@ -505,9 +505,10 @@ type SealBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Contexts []*SealContext         `protobuf:"bytes,1,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// It holds the body of each claim that has members. Absent if none has.
-	Pack *PackReference `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
-	// Each is an encoded Seal, so that apply can decode all of them into one message.
-	Seals         [][]byte `protobuf:"bytes,3,rep,name=seals,proto3" json:"seals,omitempty"`
+	Pack      *PackReference `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	SealCount uint32         `protobuf:"varint,3,opt,name=seal_count,json=sealCount,proto3" json:"seal_count,omitempty"`
+	// See package sealcodec.
+	Seals         []byte `protobuf:"bytes,4,opt,name=seals,proto3" json:"seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,7 +557,14 @@ func (x *SealBatch) GetPack() *PackReference {
 	return nil
 }
 
-func (x *SealBatch) GetSeals() [][]byte {
+func (x *SealBatch) GetSealCount() uint32 {
+	if x != nil {
+		return x.SealCount
+	}
+	return 0
+}
+
+func (x *SealBatch) GetSeals() []byte {
 	if x != nil {
 		return x.Seals
 	}
@@ -729,120 +737,7 @@ func (x *PackReference) GetArchiveIndex() uint64 {
 	return 0
 }
 
-// Seal is one claim of a SealBatch.
-type Seal struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Claim        *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	ContextIndex uint32                 `protobuf:"varint,2,opt,name=context_index,json=contextIndex,proto3" json:"context_index,omitempty"`
-	// It replaces claim.subject.
-	IsSubjectAccount bool   `protobuf:"varint,3,opt,name=is_subject_account,json=isSubjectAccount,proto3" json:"is_subject_account,omitempty"`
-	IsAllWallet      bool   `protobuf:"varint,4,opt,name=is_all_wallet,json=isAllWallet,proto3" json:"is_all_wallet,omitempty"`
-	Positions        []byte `protobuf:"bytes,5,opt,name=positions,proto3" json:"positions,omitempty"`
-	// Packed events: the last matches of a claim with a subject, or every member of an all-wallet claim.
-	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
-	// A commit index at which the claim id had no stored result.
-	AbsentAtIndex uint64 `protobuf:"varint,8,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
-	// These two are those of SubmitClaimRequest.
-	FirstUnseenSequence uint64 `protobuf:"varint,9,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
-	EventVersion        uint32 `protobuf:"varint,10,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *Seal) Reset() {
-	*x = Seal{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Seal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Seal) ProtoMessage() {}
-
-func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
-func (*Seal) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Seal) GetClaim() *Claim {
-	if x != nil {
-		return x.Claim
-	}
-	return nil
-}
-
-func (x *Seal) GetContextIndex() uint32 {
-	if x != nil {
-		return x.ContextIndex
-	}
-	return 0
-}
-
-func (x *Seal) GetIsSubjectAccount() bool {
-	if x != nil {
-		return x.IsSubjectAccount
-	}
-	return false
-}
-
-func (x *Seal) GetIsAllWallet() bool {
-	if x != nil {
-		return x.IsAllWallet
-	}
-	return false
-}
-
-func (x *Seal) GetPositions() []byte {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
-func (x *Seal) GetEvents() [][]byte {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
-func (x *Seal) GetAbsentAtIndex() uint64 {
-	if x != nil {
-		return x.AbsentAtIndex
-	}
-	return 0
-}
-
-func (x *Seal) GetFirstUnseenSequence() uint64 {
-	if x != nil {
-		return x.FirstUnseenSequence
-	}
-	return 0
-}
-
-func (x *Seal) GetEventVersion() uint32 {
-	if x != nil {
-		return x.EventVersion
-	}
-	return 0
-}
-
-// SingleSeal is a Seal with its SealContext, and with its body or the conditions of a PackReference.
+// SingleSeal is one seal with its SealContext, and with its body or the conditions of a PackReference.
 type SingleSeal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Claim      *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -872,7 +767,7 @@ type SingleSeal struct {
 
 func (x *SingleSeal) Reset() {
 	*x = SingleSeal{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +779,7 @@ func (x *SingleSeal) String() string {
 func (*SingleSeal) ProtoMessage() {}
 
 func (x *SingleSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +792,7 @@ func (x *SingleSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SingleSeal.ProtoReflect.Descriptor instead.
 func (*SingleSeal) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SingleSeal) GetClaim() *Claim {
@@ -1017,7 +912,7 @@ type VerifiedPacks struct {
 
 func (x *VerifiedPacks) Reset() {
 	*x = VerifiedPacks{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +924,7 @@ func (x *VerifiedPacks) String() string {
 func (*VerifiedPacks) ProtoMessage() {}
 
 func (x *VerifiedPacks) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +937,7 @@ func (x *VerifiedPacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedPacks.ProtoReflect.Descriptor instead.
 func (*VerifiedPacks) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VerifiedPacks) GetArchiveIndex() uint64 {
@@ -1072,7 +967,7 @@ type OversizedBlock struct {
 
 func (x *OversizedBlock) Reset() {
 	*x = OversizedBlock{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +979,7 @@ func (x *OversizedBlock) String() string {
 func (*OversizedBlock) ProtoMessage() {}
 
 func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +992,7 @@ func (x *OversizedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OversizedBlock.ProtoReflect.Descriptor instead.
 func (*OversizedBlock) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OversizedBlock) GetSeriesId() uint64 {
@@ -1135,7 +1030,7 @@ type GatewayVerification struct {
 
 func (x *GatewayVerification) Reset() {
 	*x = GatewayVerification{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1042,7 @@ func (x *GatewayVerification) String() string {
 func (*GatewayVerification) ProtoMessage() {}
 
 func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1055,7 @@ func (x *GatewayVerification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayVerification.ProtoReflect.Descriptor instead.
 func (*GatewayVerification) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{9}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayVerification) GetGatewayId() uint64 {
@@ -1209,7 +1104,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[10]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1116,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[10]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1129,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{10}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Omission) GetClaimId() []byte {
@@ -1285,7 +1180,7 @@ type CheckpointExtension struct {
 
 func (x *CheckpointExtension) Reset() {
 	*x = CheckpointExtension{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[11]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1192,7 @@ func (x *CheckpointExtension) String() string {
 func (*CheckpointExtension) ProtoMessage() {}
 
 func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[11]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1205,7 @@ func (x *CheckpointExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointExtension.ProtoReflect.Descriptor instead.
 func (*CheckpointExtension) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{11}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointExtension) GetCheckpoint() *v1.SignedCheckpoint {
@@ -1345,7 +1240,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[12]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1252,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[12]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1265,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{12}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conflict) GetFirst() *v1.SignedCheckpoint {
@@ -1398,7 +1293,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[13]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1305,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[13]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1318,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{13}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unfreeze) GetAttestors() *v1.AttestorSet {
@@ -1449,7 +1344,7 @@ type PinState struct {
 
 func (x *PinState) Reset() {
 	*x = PinState{}
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[14]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1356,7 @@ func (x *PinState) String() string {
 func (*PinState) ProtoMessage() {}
 
 func (x *PinState) ProtoReflect() protoreflect.Message {
-	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[14]
+	mi := &file_bcr_internal_registry_v1_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1369,7 @@ func (x *PinState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinState.ProtoReflect.Descriptor instead.
 func (*PinState) Descriptor() ([]byte, []int) {
-	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{14}
+	return file_bcr_internal_registry_v1_commands_proto_rawDescGZIP(), []int{13}
 }
 
 var File_bcr_internal_registry_v1_commands_proto protoreflect.FileDescriptor
@@ -1521,11 +1416,13 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x11OperatorCommandId\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa1\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc0\x01\n" +
 	"\tSealBatch\x12A\n" +
 	"\bcontexts\x18\x01 \x03(\v2%.bcr.internal.registry.v1.SealContextR\bcontexts\x12;\n" +
-	"\x04pack\x18\x02 \x01(\v2'.bcr.internal.registry.v1.PackReferenceR\x04pack\x12\x14\n" +
-	"\x05seals\x18\x03 \x03(\fR\x05seals\"\xe6\x01\n" +
+	"\x04pack\x18\x02 \x01(\v2'.bcr.internal.registry.v1.PackReferenceR\x04pack\x12\x1d\n" +
+	"\n" +
+	"seal_count\x18\x03 \x01(\rR\tsealCount\x12\x14\n" +
+	"\x05seals\x18\x04 \x01(\fR\x05seals\"\xe6\x01\n" +
 	"\vSealContext\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12\x1b\n" +
@@ -1540,18 +1437,7 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x10keep_until_index\x18\x03 \x01(\x04R\x0ekeepUntilIndex\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12/\n" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12#\n" +
-	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xeb\x02\n" +
-	"\x04Seal\x125\n" +
-	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12#\n" +
-	"\rcontext_index\x18\x02 \x01(\rR\fcontextIndex\x12,\n" +
-	"\x12is_subject_account\x18\x03 \x01(\bR\x10isSubjectAccount\x12\"\n" +
-	"\ris_all_wallet\x18\x04 \x01(\bR\visAllWallet\x12\x1c\n" +
-	"\tpositions\x18\x05 \x01(\fR\tpositions\x12\x16\n" +
-	"\x06events\x18\a \x03(\fR\x06events\x12&\n" +
-	"\x0fabsent_at_index\x18\b \x01(\x04R\rabsentAtIndex\x122\n" +
-	"\x15first_unseen_sequence\x18\t \x01(\x04R\x13firstUnseenSequence\x12#\n" +
-	"\revent_version\x18\n" +
-	" \x01(\rR\feventVersion\"\xe2\x04\n" +
+	"\rarchive_index\x18\x06 \x01(\x04R\farchiveIndex\"\xe2\x04\n" +
 	"\n" +
 	"SingleSeal\x125\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1f.bcr.internal.registry.v1.ClaimR\x05claim\x12\x1f\n" +
@@ -1620,74 +1506,72 @@ func file_bcr_internal_registry_v1_commands_proto_rawDescGZIP() []byte {
 	return file_bcr_internal_registry_v1_commands_proto_rawDescData
 }
 
-var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_bcr_internal_registry_v1_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_bcr_internal_registry_v1_commands_proto_goTypes = []any{
 	(*Command)(nil),               // 0: bcr.internal.registry.v1.Command
 	(*OperatorCommandId)(nil),     // 1: bcr.internal.registry.v1.OperatorCommandId
 	(*SealBatch)(nil),             // 2: bcr.internal.registry.v1.SealBatch
 	(*SealContext)(nil),           // 3: bcr.internal.registry.v1.SealContext
 	(*PackReference)(nil),         // 4: bcr.internal.registry.v1.PackReference
-	(*Seal)(nil),                  // 5: bcr.internal.registry.v1.Seal
-	(*SingleSeal)(nil),            // 6: bcr.internal.registry.v1.SingleSeal
-	(*VerifiedPacks)(nil),         // 7: bcr.internal.registry.v1.VerifiedPacks
-	(*OversizedBlock)(nil),        // 8: bcr.internal.registry.v1.OversizedBlock
-	(*GatewayVerification)(nil),   // 9: bcr.internal.registry.v1.GatewayVerification
-	(*Omission)(nil),              // 10: bcr.internal.registry.v1.Omission
-	(*CheckpointExtension)(nil),   // 11: bcr.internal.registry.v1.CheckpointExtension
-	(*Conflict)(nil),              // 12: bcr.internal.registry.v1.Conflict
-	(*Unfreeze)(nil),              // 13: bcr.internal.registry.v1.Unfreeze
-	(*PinState)(nil),              // 14: bcr.internal.registry.v1.PinState
-	(*v1.Transfer)(nil),           // 15: bcr.v1.Transfer
-	(*v1.Watermark)(nil),          // 16: bcr.v1.Watermark
-	(*v1.Rotation)(nil),           // 17: bcr.v1.Rotation
-	(*v1.SweepQuorum)(nil),        // 18: bcr.v1.SweepQuorum
-	(*v1.Limits)(nil),             // 19: bcr.v1.Limits
-	(*v1.SeriesDefinition)(nil),   // 20: bcr.v1.SeriesDefinition
-	(*v1.DesignatedAccounts)(nil), // 21: bcr.v1.DesignatedAccounts
-	(*SignerChange)(nil),          // 22: bcr.internal.registry.v1.SignerChange
-	(*Archive)(nil),               // 23: bcr.internal.registry.v1.Archive
-	(*Claim)(nil),                 // 24: bcr.internal.registry.v1.Claim
-	(*v1.EventProof)(nil),         // 25: bcr.v1.EventProof
-	(*v1.SignedCheckpoint)(nil),   // 26: bcr.v1.SignedCheckpoint
-	(*v1.AttestorSet)(nil),        // 27: bcr.v1.AttestorSet
+	(*SingleSeal)(nil),            // 5: bcr.internal.registry.v1.SingleSeal
+	(*VerifiedPacks)(nil),         // 6: bcr.internal.registry.v1.VerifiedPacks
+	(*OversizedBlock)(nil),        // 7: bcr.internal.registry.v1.OversizedBlock
+	(*GatewayVerification)(nil),   // 8: bcr.internal.registry.v1.GatewayVerification
+	(*Omission)(nil),              // 9: bcr.internal.registry.v1.Omission
+	(*CheckpointExtension)(nil),   // 10: bcr.internal.registry.v1.CheckpointExtension
+	(*Conflict)(nil),              // 11: bcr.internal.registry.v1.Conflict
+	(*Unfreeze)(nil),              // 12: bcr.internal.registry.v1.Unfreeze
+	(*PinState)(nil),              // 13: bcr.internal.registry.v1.PinState
+	(*v1.Transfer)(nil),           // 14: bcr.v1.Transfer
+	(*v1.Watermark)(nil),          // 15: bcr.v1.Watermark
+	(*v1.Rotation)(nil),           // 16: bcr.v1.Rotation
+	(*v1.SweepQuorum)(nil),        // 17: bcr.v1.SweepQuorum
+	(*v1.Limits)(nil),             // 18: bcr.v1.Limits
+	(*v1.SeriesDefinition)(nil),   // 19: bcr.v1.SeriesDefinition
+	(*v1.DesignatedAccounts)(nil), // 20: bcr.v1.DesignatedAccounts
+	(*SignerChange)(nil),          // 21: bcr.internal.registry.v1.SignerChange
+	(*Archive)(nil),               // 22: bcr.internal.registry.v1.Archive
+	(*Claim)(nil),                 // 23: bcr.internal.registry.v1.Claim
+	(*v1.EventProof)(nil),         // 24: bcr.v1.EventProof
+	(*v1.SignedCheckpoint)(nil),   // 25: bcr.v1.SignedCheckpoint
+	(*v1.AttestorSet)(nil),        // 26: bcr.v1.AttestorSet
 }
 var file_bcr_internal_registry_v1_commands_proto_depIdxs = []int32{
-	6,  // 0: bcr.internal.registry.v1.Command.single_seal:type_name -> bcr.internal.registry.v1.SingleSeal
+	5,  // 0: bcr.internal.registry.v1.Command.single_seal:type_name -> bcr.internal.registry.v1.SingleSeal
 	2,  // 1: bcr.internal.registry.v1.Command.seal_batch:type_name -> bcr.internal.registry.v1.SealBatch
-	10, // 2: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
-	10, // 3: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
-	15, // 4: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
-	16, // 5: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
-	11, // 6: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
-	12, // 7: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
-	17, // 8: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
-	18, // 9: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
-	19, // 10: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
-	13, // 11: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
-	14, // 12: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
-	20, // 13: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
-	21, // 14: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
-	8,  // 15: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
-	22, // 16: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
-	23, // 17: bcr.internal.registry.v1.Command.set_archive:type_name -> bcr.internal.registry.v1.Archive
-	7,  // 18: bcr.internal.registry.v1.Command.verified_packs:type_name -> bcr.internal.registry.v1.VerifiedPacks
+	9,  // 2: bcr.internal.registry.v1.Command.refutation:type_name -> bcr.internal.registry.v1.Omission
+	9,  // 3: bcr.internal.registry.v1.Command.evidence:type_name -> bcr.internal.registry.v1.Omission
+	14, // 4: bcr.internal.registry.v1.Command.transfer:type_name -> bcr.v1.Transfer
+	15, // 5: bcr.internal.registry.v1.Command.watermark:type_name -> bcr.v1.Watermark
+	10, // 6: bcr.internal.registry.v1.Command.checkpoint:type_name -> bcr.internal.registry.v1.CheckpointExtension
+	11, // 7: bcr.internal.registry.v1.Command.conflict:type_name -> bcr.internal.registry.v1.Conflict
+	16, // 8: bcr.internal.registry.v1.Command.rotation:type_name -> bcr.v1.Rotation
+	17, // 9: bcr.internal.registry.v1.Command.sweep_quorum:type_name -> bcr.v1.SweepQuorum
+	18, // 10: bcr.internal.registry.v1.Command.limits:type_name -> bcr.v1.Limits
+	12, // 11: bcr.internal.registry.v1.Command.unfreeze:type_name -> bcr.internal.registry.v1.Unfreeze
+	13, // 12: bcr.internal.registry.v1.Command.pin_state:type_name -> bcr.internal.registry.v1.PinState
+	19, // 13: bcr.internal.registry.v1.Command.add_series:type_name -> bcr.v1.SeriesDefinition
+	20, // 14: bcr.internal.registry.v1.Command.designated_accounts:type_name -> bcr.v1.DesignatedAccounts
+	7,  // 15: bcr.internal.registry.v1.Command.oversized_block:type_name -> bcr.internal.registry.v1.OversizedBlock
+	21, // 16: bcr.internal.registry.v1.Command.signer_change:type_name -> bcr.internal.registry.v1.SignerChange
+	22, // 17: bcr.internal.registry.v1.Command.set_archive:type_name -> bcr.internal.registry.v1.Archive
+	6,  // 18: bcr.internal.registry.v1.Command.verified_packs:type_name -> bcr.internal.registry.v1.VerifiedPacks
 	1,  // 19: bcr.internal.registry.v1.Command.operator_command_id:type_name -> bcr.internal.registry.v1.OperatorCommandId
 	3,  // 20: bcr.internal.registry.v1.SealBatch.contexts:type_name -> bcr.internal.registry.v1.SealContext
 	4,  // 21: bcr.internal.registry.v1.SealBatch.pack:type_name -> bcr.internal.registry.v1.PackReference
-	9,  // 22: bcr.internal.registry.v1.SealContext.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
-	24, // 23: bcr.internal.registry.v1.Seal.claim:type_name -> bcr.internal.registry.v1.Claim
-	24, // 24: bcr.internal.registry.v1.SingleSeal.claim:type_name -> bcr.internal.registry.v1.Claim
-	9,  // 25: bcr.internal.registry.v1.SingleSeal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
-	25, // 26: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
-	26, // 27: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
-	26, // 28: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
-	26, // 29: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
-	27, // 30: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	8,  // 22: bcr.internal.registry.v1.SealContext.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
+	23, // 23: bcr.internal.registry.v1.SingleSeal.claim:type_name -> bcr.internal.registry.v1.Claim
+	8,  // 24: bcr.internal.registry.v1.SingleSeal.gateway_verification:type_name -> bcr.internal.registry.v1.GatewayVerification
+	24, // 25: bcr.internal.registry.v1.Omission.proof:type_name -> bcr.v1.EventProof
+	25, // 26: bcr.internal.registry.v1.CheckpointExtension.checkpoint:type_name -> bcr.v1.SignedCheckpoint
+	25, // 27: bcr.internal.registry.v1.Conflict.first:type_name -> bcr.v1.SignedCheckpoint
+	25, // 28: bcr.internal.registry.v1.Conflict.second:type_name -> bcr.v1.SignedCheckpoint
+	26, // 29: bcr.internal.registry.v1.Unfreeze.attestors:type_name -> bcr.v1.AttestorSet
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_bcr_internal_registry_v1_commands_proto_init() }
@@ -1726,7 +1610,7 @@ func file_bcr_internal_registry_v1_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bcr_internal_registry_v1_commands_proto_rawDesc), len(file_bcr_internal_registry_v1_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

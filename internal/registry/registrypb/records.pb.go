@@ -1160,7 +1160,9 @@ type AddressRow struct {
 	// A Bloom filter of topic 0 of the address's proven events.
 	TopicFilter uint64 `protobuf:"fixed64,6,opt,name=topic_filter,json=topicFilter,proto3" json:"topic_filter,omitempty"`
 	// How often an entry of rules version 5 or later has indexed an event of the address, modulo 2^31.
-	MatchCount    uint32 `protobuf:"varint,7,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
+	MatchCount uint32 `protobuf:"varint,7,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
+	// An addresstable.MatchStorage.
+	MatchStorage  uint32 `protobuf:"varint,8,opt,name=match_storage,json=matchStorage,proto3" json:"match_storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *AddressRow) GetTopicFilter() uint64 {
 func (x *AddressRow) GetMatchCount() uint32 {
 	if x != nil {
 		return x.MatchCount
+	}
+	return 0
+}
+
+func (x *AddressRow) GetMatchStorage() uint32 {
+	if x != nil {
+		return x.MatchStorage
 	}
 	return 0
 }
@@ -1588,7 +1597,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x0e.bcr.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
-	"\x06values\x18\x05 \x03(\tR\x06values\"\xf3\x01\n" +
+	"\x06values\x18\x05 \x03(\tR\x06values\"\x98\x02\n" +
 	"\n" +
 	"AddressRow\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x04R\tavailable\x12\x1a\n" +
@@ -1598,7 +1607,8 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\bhas_loss\x18\x05 \x01(\bR\ahasLoss\x12!\n" +
 	"\ftopic_filter\x18\x06 \x01(\x06R\vtopicFilter\x12\x1f\n" +
 	"\vmatch_count\x18\a \x01(\rR\n" +
-	"matchCount\"A\n" +
+	"matchCount\x12#\n" +
+	"\rmatch_storage\x18\b \x01(\rR\fmatchStorage\"A\n" +
 	"\fProvenEvents\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\"\xcc\x02\n" +

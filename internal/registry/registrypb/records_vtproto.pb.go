@@ -415,6 +415,11 @@ func (m *AddressRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MatchStorage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchStorage))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MatchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchCount))
 		i--
@@ -693,6 +698,9 @@ func (m *AddressRow) SizeVT() (n int) {
 	}
 	if m.MatchCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchCount))
+	}
+	if m.MatchStorage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchStorage))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1928,6 +1936,25 @@ func (m *AddressRow) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MatchCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchStorage", wireType)
+			}
+			m.MatchStorage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MatchStorage |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

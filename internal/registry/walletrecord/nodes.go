@@ -9,6 +9,7 @@
 //
 //	node:     sequence of the wallet's previous claim or 0 (varint), span
 //	          and, if the claim completes a group: the groups of the record, then the children of each group that it completes
+//	          or, if it is the wallet's first: its inline events, which may be empty
 //
 // Each of those lists is a count (varint) and spans, and the children begin with those of the smallest group. So the record is the
 // claims from the wallet's Head back to the last one that completed a group, and the groups in that claim's node.
@@ -30,7 +31,7 @@ const GroupSize = 16
 type Head struct {
 	LastSequence claimlog.Sequence
 	// UngroupedCount is the number of the claims that are in no group.
-	UngroupedCount uint32
+	UngroupedCount uint16
 }
 
 // NodeReader returns the node of a claim, which is valid until the next call.
@@ -67,6 +68,19 @@ func IsFirstClaim(read NodeReader, sequence claimlog.Sequence) (bool, error) {
 	var stored node
 	err := stored.loadNode(read, sequence)
 	return err == nil && stored.previous == 0, err
+}
+
+// ReadInlineEvents returns the first claim of the wallet with head, and its inline events, which are valid until the next call of read.
+func ReadInlineEvents(read NodeReader, head Head) (first Span, events []byte, _ error) {
+	var stored node
+	err := stored.loadNode(read, head.LastSequence)
+	if err == nil && stored.previous != 0 {
+		var record []Span
+		if record, err = AppendRecord(make([]Span, 0, GroupSize), read, head); err == nil {
+			err = stored.loadNode(read, record[0].FirstSequence)
+		}
+	}
+	return stored.claim, stored.lists, err
 }
 
 // takeList appends the node's next list to dst.
@@ -136,7 +150,7 @@ func (h Head) AddClaim(sequence claimlog.Sequence) Head {
 }
 
 // AppendNode appends the node of the wallet's next claim to dst. record is the result of AppendRecord for h if
-// NeedsRecord, and is overwritten.
+// NeedsRecord, and is overwritten. The caller appends any inline events.
 func (h Head) AppendNode(dst []byte, claim *Span, record []Span) []byte {
 	dst = claim.appendEncoded(binary.AppendUvarint(dst, uint64(h.LastSequence)))
 	if !h.NeedsRecord() {

@@ -53,7 +53,7 @@ func LoadMembers(_ context.Context, body registry.Body) (claim.Members, error) {
 func LoadPositions(view *registry.View, sequence registry.Sequence) (claim.Positions, error) {
 	positions, err := view.FindPositions(sequence)
 	if positions != nil || err != nil || sequence > view.GetEvictedThrough() {
-		return positions, err
+		return positions.Decompress(), err
 	}
 	body, err := view.GetBody(sequence)
 	if err != nil {

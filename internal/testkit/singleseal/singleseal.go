@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 )
 
 // RulesVersion is the last rules version whose release proposed the command.
@@ -17,21 +18,22 @@ const RulesVersion = 4
 // Encode returns the command for seal. The body of a claim with members is inlineBody, or else external under the conditions of external.
 func Encode(seal *registry.Seal, inlineBody []byte, external registry.PackReference) []byte {
 	var command registrypb.Command
-	var batched registrypb.Seal
 	batchErr := proto.Unmarshal(registry.EncodeSealBatch(nil, []*registry.Seal{seal}), &command)
-	sealErr := proto.Unmarshal(command.GetSealBatch().GetSeals()[0], &batched)
-	record, context := batched.GetClaim(), command.GetSealBatch().GetContexts()[0]
+	record, context, decoder := new(registrypb.Claim), command.GetSealBatch().GetContexts()[0], sealcodec.NewDecoder(command.GetSealBatch().GetSeals())
+	batched, _ := decoder.DecodeSeal(record) // EncodeSealBatch has encoded it.
 	record.Signature, record.BodyOffset, record.BodySize, record.HasExternalBody = nil, 0, 0, record.GetMemberCount() > 0 && len(inlineBody) == 0
-	if batched.GetIsSubjectAccount() {
-		record.Subject = record.GetAccount()
+	events, eventsErr := new(sealcodec.EventDecoder).DecodeEvents(seal.Claim.Filter, seal.Claim.Subject, batched.Events)
+	packedEvents := make([][]byte, len(events))
+	for i := range events {
+		packedEvents[i] = events[i].AppendPacked(nil)
 	}
 	encoded, err := proto.Marshal(&registrypb.Command{Kind: &registrypb.Command_SingleSeal{SingleSeal: &registrypb.SingleSeal{
-		Claim: record, IsAllWallet: batched.GetIsAllWallet(), Positions: batched.GetPositions(), Events: batched.GetEvents(), InlineBody: inlineBody,
+		Claim: record, IsAllWallet: batched.IsAllWallet, Positions: seal.Members.Positions, Events: packedEvents, InlineBody: inlineBody,
 		RegistryId: context.GetRegistryId(), SourceId: context.GetSourceId(), FilterHash: context.GetFilterHash(), Filter: context.GetFilter(),
-		GatewayVerification: context.GetGatewayVerification(), AbsentAtIndex: batched.GetAbsentAtIndex(), FirstUnseenSequence: batched.GetFirstUnseenSequence(),
+		GatewayVerification: context.GetGatewayVerification(), AbsentAtIndex: batched.AbsentAtIndex, FirstUnseenSequence: batched.FirstUnseenSequence,
 		KeepUntilIndex: uint64(external.KeepUntilIndex), Term: external.Term, ConfigurationIndex: uint64(external.ConfigurationIndex),
 	}}})
-	if err := cmp.Or(batchErr, sealErr, err); err != nil {
+	if err := cmp.Or(batchErr, eventsErr, err); err != nil {
 		panic(fmt.Sprintf("convert the seal of claim %s: %v", seal.ID, err))
 	}
 	return encoded

@@ -477,7 +477,8 @@ type VerifiedMembers struct {
 	CheckpointIndex  uint32                 `protobuf:"varint,1,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
 	ThroughTimestamp uint64                 `protobuf:"varint,2,opt,name=through_timestamp,json=throughTimestamp,proto3" json:"through_timestamp,omitempty"`
 	// Only for an all-wallet claim, whose seal lists its members.
-	Body      []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// A sealcodec.Positions.
 	Positions []byte `protobuf:"bytes,4,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Packed events, one after another.
 	LastMatches        []byte `protobuf:"bytes,5,opt,name=last_matches,json=lastMatches,proto3" json:"last_matches,omitempty"`
