@@ -1,8 +1,10 @@
 package book
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"strconv"
 	"strings"
 
@@ -26,9 +28,8 @@ type partResult struct {
 
 // encodedParts is the parts of a combined verdict in one Format. The rows of wallets with the same parts share it.
 type encodedParts struct {
-	// Either cells or jsonArray is set.
-	cells     []string
-	jsonArray []byte
+	// lineEnd replaces the end of a row's line: the closing brace, if any, and the newline.
+	lineEnd string
 	// unclaimedChains has the names of the parts that are HISTORY_UNCLAIMED.
 	unclaimedChains []string
 }
@@ -80,16 +81,18 @@ func (f Format) encodeParts(parts []*bcrv1.VerdictPart) *encodedParts {
 			}}
 			results[i].formatSweptTimestamp(verdict.GetSweptTimestamp())
 		}
-		encoded.jsonArray, _ = json.Marshal(results) // It has only strings.
+		array, _ := json.Marshal(results) // It has only strings.
+		encoded.lineEnd = `,"parts":` + string(array) + "}\n"
 	case f.isChangeLog:
-		encoded.cells = []string{formatParts(parts)}
+		encoded.lineEnd = "," + formatParts(parts) + "\n" // No name of a chain, kind or reason needs quotes.
 	default:
-		encoded.cells = make([]string, 0, len(parts)*len(partHeader))
+		cells := make([]string, 0, len(parts)*len(partHeader))
 		for _, part := range parts {
 			verdict := part.GetVerdict()
-			encoded.cells = append(encoded.cells, formatKind(verdict.GetKind()), display.FormatVerdictReason(verdict.GetReason()),
+			cells = append(cells, formatKind(verdict.GetKind()), display.FormatVerdictReason(verdict.GetReason()),
 				display.FormatOptionalHeight(verdict.SweptHeight), strconv.FormatUint(part.GetCommitIndex(), 10))
 		}
+		encoded.lineEnd = "," + strings.Join(cells, ",") + "\n"
 	}
 	return encoded
 }
@@ -103,12 +106,22 @@ func (f Format) listPartColumns(header []string) (names []string) {
 	return names
 }
 
-// appendPartCells appends cellCount empty cells for a row without parts.
+// appendPartCells appends cellCount empty cells for a row without parts. Those of other rows are in their lineEnd.
 func appendPartCells(record []string, parts *encodedParts, cellCount int) []string {
 	if parts == nil {
 		return append(record, make([]string, cellCount)...)
 	}
-	return append(record, parts.cells...)
+	return record
+}
+
+// writeLine empties line, which ends with lineEnd, and writes it with parts, unless that is nil.
+func writeLine(output io.Writer, line *bytes.Buffer, lineEnd string, parts *encodedParts) error {
+	if parts != nil {
+		line.Truncate(line.Len() - len(lineEnd))
+		line.WriteString(parts.lineEnd)
+	}
+	_, err := line.WriteTo(output)
+	return err
 }
 
 // formatParts returns a cell such as "ethereum:CLEAN:81 base:UNKNOWN:0", with each part's commit index.

@@ -155,17 +155,26 @@ func (f Format) encodeResults(output io.Writer, results iter.Seq[result], needsH
 	if f.JSONLines {
 		return f.encodeJSONLines(output, results)
 	}
-	writer := csv.NewWriter(output) // Its Error method reports a failed write.
+	var line bytes.Buffer
+	writer := csv.NewWriter(&line)
+	writeRecord := func(record []string, parts *encodedParts) error {
+		_ = writer.Write(record) // A buffer cannot fail.
+		writer.Flush()
+		return writeLine(output, &line, "\n", parts)
+	}
 	if needsHeader {
-		_ = writer.Write(f.buildCSVHeader())
+		if err := writeRecord(f.buildCSVHeader(), nil); err != nil {
+			return err
+		}
 	}
 	var record []string
 	for row := range results {
 		record = f.appendCells(record[:0], &row)
-		_ = writer.Write(record)
+		if err := writeRecord(record, row.parts); err != nil {
+			return err
+		}
 	}
-	writer.Flush()
-	return writer.Error()
+	return nil
 }
 
 func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) error {
@@ -181,13 +190,7 @@ func (f Format) encodeJSONLines(output io.Writer, results iter.Seq[result]) erro
 		if err := encoder.Encode(&row); err != nil {
 			return err
 		}
-		if row.parts != nil { // The encoder would validate a json.RawMessage again for each row.
-			line.Truncate(line.Len() - len("}\n"))
-			line.WriteString(`,"parts":`)
-			line.Write(row.parts.jsonArray)
-			line.WriteString("}\n")
-		}
-		if _, err := line.WriteTo(output); err != nil {
+		if err := writeLine(output, &line, "}\n", row.parts); err != nil {
 			return err
 		}
 	}
