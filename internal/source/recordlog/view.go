@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -101,6 +102,13 @@ func (l *Log) ViewRecords(view *View, heights []uint64, maxSize int, visit func(
 		for _, extent := range view.Extents {
 			view.Records = append(view.Records, data[extent.Offset:][:extent.Size])
 		}
+		var sum byte
+		for _, record := range view.Records { // These loads have a loop of their own, so that their misses of the cache and the TLB overlap.
+			if len(record) > 0 {
+				sum += record[0] + record[len(record)-1]
+			}
+		}
+		runtime.KeepAlive(sum)
 		return visit()
 	})
 }
