@@ -115,11 +115,10 @@ func newTrailingBytesError(byteCount int) error {
 
 // memberVerifier is the reusable memory of VerifyMembers.
 type memberVerifier struct {
-	// positions, logIndexes, leaves and nodes have one entry per member. batch overwrites nodes.
+	// positions, logIndexes and leaves have one entry per member.
 	positions  []ledger.Position
 	logIndexes []uint32
 	leaves     []common.Hash
-	nodes      []common.Hash
 	// blockStarts has the index of the first member of each block.
 	blockStarts []int
 	// lastMatches[group][slot] is 1 plus the offset in Members of the last such match, or 0.
@@ -190,14 +189,14 @@ func (v *memberVerifier) verifyProofs(packed []byte, lookup BatchRootLookup) err
 		return v.newProofError(v.blockStarts[len(packed)/countSize], "the proof is missing")
 	}
 	proofs := packed[len(v.blockStarts)*countSize:]
-	v.nodes, v.firstMembers = append(v.nodes[:0], v.leaves...), v.firstMembers[:0]
+	v.firstMembers = v.firstMembers[:0]
 	for i, start := range v.blockStarts {
 		end := len(v.positions)
 		if i+1 < len(v.blockStarts) {
 			end = v.blockStarts[i+1]
 		}
 		var err error
-		proofs, err = v.batch.Add(binary.BigEndian.Uint32(packed[i*countSize:]), v.logIndexes[start:end], v.nodes[start:end], proofs)
+		proofs, err = v.batch.Add(binary.BigEndian.Uint32(packed[i*countSize:]), v.logIndexes[start:end], v.leaves[start:end], proofs)
 		if err != nil {
 			return v.reportFirstFailure(lookup, start, err.Error())
 		}

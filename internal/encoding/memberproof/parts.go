@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -162,7 +161,7 @@ func (m *merger) moveBlock(origin *part, height uint64, memberCount int) error {
 		m.hasher.Add(packed)
 		m.members, m.logIndexes, origin.members = append(m.members, packed...), append(m.logIndexes, event.LogIndex), rest
 	}
-	proofSize := treehash.CountSiblings(int(min(binary.BigEndian.Uint32(origin.eventCounts), math.MaxInt32)), m.logIndexes) * common.HashLength
+	proofSize := treehash.CountSiblings(binary.BigEndian.Uint32(origin.eventCounts), m.logIndexes) * common.HashLength
 	if len(origin.multiproofs) < proofSize {
 		return errTruncated
 	}

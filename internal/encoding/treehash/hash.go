@@ -78,15 +78,25 @@ func encodeLeafCount(leafCount uint32) (word common.Hash) {
 	return word
 }
 
-// CountSiblings returns the number of nodes in the multiproof of indexes.
-func CountSiblings(leafCount int, indexes []uint32) (count int) {
-	if len(indexes) != 1 {
-		VisitSiblings(leafCount, indexes, func(int, int) { count++ })
-		return count
+// CountSiblings returns the number of nodes in the multiproof of indexes. It is never negative, but is meaningless unless they are
+// ascending and below leafCount.
+func CountSiblings(leafCount uint32, indexes []uint32) (count int) {
+	for i, index := range indexes {
+		if i == 0 {
+			count = countPathSiblings(leafCount, index, MaxDepth)
+			continue
+		}
+		// This path joins the previous one, which then needs no sibling at that level.
+		count += countPathSiblings(leafCount, index, bits.Len32((index^indexes[i-1])>>1)) - 1
 	}
+	return max(count, 0)
+}
+
+// countPathSiblings counts the siblings of a leaf's path on the lowest levelCount levels.
+func countPathSiblings(leafCount, index uint32, levelCount int) int {
 	// Once the path has met that of the last leaf, it has only left siblings.
-	meetingDepth := bits.Len32(indexes[0] ^ uint32(leafCount-1))
-	return meetingDepth + bits.OnesCount32(indexes[0]>>meetingDepth)
+	meetingDepth := bits.Len32(index ^ (leafCount - 1))
+	return min(meetingDepth, levelCount) + bits.OnesCount32(index&(1<<levelCount-1)>>meetingDepth)
 }
 
 // VisitSiblings visits the position of each node of the multiproof of indexes. The leaves have depth 0.
