@@ -173,7 +173,7 @@ func (f *Filter) findGroup(event *ledger.Event) (groupIndex int, found bool) {
 		return groupIndex, found
 	}
 	for i := range f.groups {
-		if group := &f.groups[i]; [8]byte(group.Contract[:]) == [8]byte(event.Contract[:]) && group.Contract == event.Contract && group.Topic0 == event.Topics[0] {
+		if group := &f.groups[i]; isEqualAddress(&group.Contract, &event.Contract) && isEqualHash(&group.Topic0, &event.Topics[0]) {
 			return i, true
 		}
 	}

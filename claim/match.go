@@ -135,13 +135,39 @@ func AppendMatches(dst []Match, event *ledger.Event) []Match {
 
 // MatchSubject returns the slots of event that hold subject.
 func MatchSubject(event *ledger.Event, subject common.Address) SlotMask {
+	// Only a word that ends like subject is read as a whole.
+	const endOffset = common.HashLength - 8
+	subjectEnd := binary.LittleEndian.Uint64(subject[common.AddressLength-8:])
 	var slots SlotMask
-	for slot := Topic1; slot <= lastSlot(event); slot++ {
-		if found := readSubject(event, slot); found != nil && *found == subject {
-			slots |= slot.Mask()
+	for i := 1; i < min(len(event.Topics), ledger.MaxTopics); i++ {
+		slots |= selectSlot(Slot(i), binary.LittleEndian.Uint64(event.Topics[i][endOffset:]) == subjectEnd)
+	}
+	for slot, data := Data0, event.DataPrefix; slot <= Data7 && len(data) >= common.HashLength; slot, data = slot+1, data[common.HashLength:] {
+		slots |= selectSlot(slot, binary.LittleEndian.Uint64(data[endOffset:]) == subjectEnd)
+	}
+	for slot := range slots.All() {
+		if found := readSubject(event, slot); found == nil || !isEqualAddress(found, &subject) {
+			slots &^= slot.Mask()
 		}
 	}
 	return slots
+}
+
+// selectSlot returns the mask of slot if isSelected, and otherwise 0. It compiles without a branch.
+func selectSlot(slot Slot, isSelected bool) (mask SlotMask) {
+	if isSelected {
+		mask = 1
+	}
+	return mask << (slot % 16)
+}
+
+// isEqualAddress and isEqualHash compare in parts, because == on more than 16 bytes calls a function.
+func isEqualAddress(left, right *common.Address) bool {
+	return [16]byte(left[:]) == [16]byte(right[:]) && [4]byte(left[16:]) == [4]byte(right[16:])
+}
+
+func isEqualHash(left, right *common.Hash) bool {
+	return [16]byte(left[:]) == [16]byte(right[:]) && [16]byte(left[16:]) == [16]byte(right[16:])
 }
 
 // lastSlot returns an upper bound on the slots that event has.
