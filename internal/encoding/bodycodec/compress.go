@@ -41,7 +41,7 @@ const (
 	CompressedFlag = 1 << 24
 )
 
-// compressor holds the state of one call of CompressMembers.
+// compressor holds the state of one call of ViewBody.
 type compressor struct {
 	members, body []byte
 	// dictionary maps the top dictionaryBits of a field's hash to the offset of its last occurrence, or 0.
@@ -53,7 +53,13 @@ var compressors = sync.Pool{New: func() any { return new(compressor) }}
 
 // CompressMembers returns the canonical body of at most MaxMembersSize bytes of packed members, in a new buffer. Its
 // output is a wire format: VerifyMembers accepts no other body.
-func CompressMembers(members []byte) []byte {
+func CompressMembers(members []byte) (body []byte) {
+	ViewBody(members, func(borrowed []byte) { body = bytes.Clone(borrowed) })
+	return body
+}
+
+// ViewBody passes the result of CompressMembers to visit, in memory that is valid only during that call.
+func ViewBody(members []byte, visit func(body []byte)) {
 	c, _ := compressors.Get().(*compressor)
 	defer compressors.Put(c)
 	c.members, c.dictionaryBits = members, min(bits.Len(uint(len(members)/common.HashLength)), maxDictionaryBits)
@@ -74,7 +80,7 @@ func CompressMembers(members []byte) []byte {
 		start, previousSize, previousHeight = start+size, size, height
 	}
 	c.members, c.body = nil, append(c.body, members[start:]...)
-	return bytes.Clone(c.body)
+	visit(c.body)
 }
 
 // appendField encodes members[start:end]. previousSize is the size of the previous event, or 0.

@@ -31,9 +31,17 @@ func (d *decompressor) readHeader() int {
 func GetMembersSize(body []byte) int { return (&decompressor{unread: body}).readHeader() }
 
 // DecompressBody returns the packed members in a body, which need not be canonical. It fails if they exceed MaxMembersSize.
-func DecompressBody(body []byte) ([]byte, error) {
+func DecompressBody(body []byte) ([]byte, error) { return DecompressInto(nil, body) }
+
+// DecompressInto is DecompressBody with the memory of buffer, if that is large enough.
+func DecompressInto(buffer, body []byte) ([]byte, error) {
 	d := decompressor{body: body, unread: body}
-	d.members = make([]byte, d.readHeader())
+	if size := d.readHeader(); buffer == nil || size > cap(buffer) {
+		d.members = make([]byte, size)
+	} else {
+		d.members = buffer[:size:size]
+		clear(d.members)
+	}
 	var height uint64
 	start, previousSize := 0, 0
 	for !d.isMalformed && len(d.members)-start >= ledger.MinPackedEventSize {

@@ -2,7 +2,6 @@
 package memberproof
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -110,15 +109,15 @@ func (b *Builder) BuildProof(isCompressed bool) Proof {
 	return Proof{encodeSections(b.members, len(b.leaves), isCompressed, b.eventCounts, b.proofs), uint32(len(b.leaves)), merkle.ComputeRoot(b.leaves)}
 }
 
-// encodeSections uses bytes.Join, which unlike slices.Concat does not clear its result first.
-func encodeSections(members []byte, memberCount int, isCompressed bool, eventCounts []byte, multiproofs ...[]byte) claim.ProvenMembers {
-	if memberCount == 0 {
-		return nil
+// encodeSections returns ProvenMembers in a buffer of their own.
+func encodeSections(members []byte, memberCount int, isCompressed bool, eventCounts []byte, multiproofs ...[]byte) (proven claim.ProvenMembers) {
+	join := func(prefix uint32, section []byte) {
+		proven = joinSections(append([][]byte{binary.BigEndian.AppendUint32(nil, prefix), section, eventCounts}, multiproofs...))
 	}
-	prefix := uint32(memberCount)
-	if isCompressed {
-		members = bodycodec.CompressMembers(members)
-		prefix = bodycodec.CompressedFlag | uint32(len(members))
+	if memberCount > 0 && isCompressed {
+		bodycodec.ViewBody(members, func(body []byte) { join(bodycodec.CompressedFlag|uint32(len(body)), body) })
+	} else if memberCount > 0 {
+		join(uint32(memberCount), members)
 	}
-	return bytes.Join(append([][]byte{binary.BigEndian.AppendUint32(nil, prefix), members, eventCounts}, multiproofs...), nil)
+	return proven
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -43,8 +42,8 @@ type Prover struct {
 	LargeClaimSlots *semaphore.Weighted
 
 	hashedBlocks blockCache
-	// claimBuilders and partBuilders hold *memberproof.Builder values, of the sizes that a claim and a part of one need.
-	claimBuilders, partBuilders sync.Pool
+	// smallBuilders and largeBuilders hold *memberproof.Builder values.
+	smallBuilders, largeBuilders sync.Pool
 }
 
 // listLogIndexes is the argument of index.CountSplitBlocks.
@@ -99,45 +98,50 @@ func (p *Prover) ProveMemberBlocks(ctx context.Context, statement *claim.Claim, 
 	if p.NeedsOtherShards(blocks) {
 		proof, err = p.gatherParts(ctx, statement.Scope, blocks, isCompressed)
 	} else if len(blocks) > 0 {
-		members := takeBuilder(&p.claimBuilders)
-		defer p.claimBuilders.Put(members)
-		if err = p.proveBlocks(ctx, members, groups.NewQuery(statement.Scope), blocks); err == nil {
-			proof = members.BuildProof(isCompressed)
-		}
+		err = p.proveBlocks(ctx, groups.NewQuery(statement.Scope), blocks, func(members *memberproof.Builder) { proof = members.BuildProof(isCompressed) })
 	}
 	statement.MemberCount, statement.MembersRoot = proof.MemberCount, proof.MembersRoot
 	return proof.ProvenMembers, err
 }
 
-// proveBlocks adds the members in blocks. A large claim holds one of p.LargeClaimSlots, and divides among further ones that are idle. So a
-// busy source proves each claim on its caller's goroutine, which wakes no other thread and copies no part.
-func (p *Prover) proveBlocks(ctx context.Context, members *memberproof.Builder, query *groups.Query, blocks []index.HeightCount) error {
-	if len(blocks) <= maxSmallClaimBlocks {
-		return p.proveTasks(ctx, members, query, blocks)
-	}
-	if err := p.LargeClaimSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	slotCount := 1
-	for slotCount*maxSmallClaimBlocks < len(blocks) && p.LargeClaimSlots.TryAcquire(1) {
-		slotCount++
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	provePart := func(partIndex int, part *memberproof.Builder) error {
+// proveBlocks passes the members in blocks to encode. A large claim holds one of p.LargeClaimSlots, and divides among further ones that are
+// idle. So a busy source proves each claim on its caller's goroutine, which wakes no other thread and copies no part. A claim takes a large
+// builder only while it has a slot, so those are few and stay in the processor's cache.
+func (p *Prover) proveBlocks(ctx context.Context, query *groups.Query, blocks []index.HeightCount, encode func(*memberproof.Builder)) error {
+	builders, slotCount := &p.smallBuilders, 1
+	if len(blocks) > maxSmallClaimBlocks {
+		if err := p.LargeClaimSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		defer p.LargeClaimSlots.Release(1)
-		return p.proveTasks(ctx, part, query, blocks[len(blocks)*partIndex/slotCount:len(blocks)*(partIndex+1)/slotCount])
+		for builders = &p.largeBuilders; slotCount*maxSmallClaimBlocks < len(blocks) && p.LargeClaimSlots.TryAcquire(1); {
+			slotCount++
+		}
 	}
-	laterParts := make([]*memberproof.Builder, slotCount-1)
-	for i := range laterParts {
-		laterParts[i] = takeBuilder(&p.partBuilders)
-		defer p.partBuilders.Put(laterParts[i])
-		group.Go(func() error { return provePart(1+i, laterParts[i]) })
+	parts, failures := make([]*memberproof.Builder, slotCount), make([]error, slotCount)
+	provePart := func(i int) {
+		failures[i] = p.proveTasks(ctx, parts[i], query, blocks[len(blocks)*i/slotCount:len(blocks)*(i+1)/slotCount])
 	}
-	firstErr := provePart(0, members)
-	if err := cmp.Or(group.Wait(), firstErr); err != nil {
+	for i := range parts {
+		parts[i] = takeBuilder(builders)
+		defer builders.Put(parts[i])
+	}
+	var laterParts sync.WaitGroup
+	for i := 1; i < slotCount; i++ {
+		laterParts.Go(func() {
+			defer p.LargeClaimSlots.Release(1)
+			provePart(i)
+		})
+	}
+	func() {
+		defer laterParts.Wait() // Even after a panic, no builder returns to its pool while it is in use.
+		provePart(0)
+	}()
+	if err := cmp.Or(failures...); err != nil {
 		return err
 	}
-	members.Append(laterParts...)
+	parts[0].Append(parts[1:]...)
+	encode(parts[0])
 	return nil
 }
 

@@ -12,19 +12,15 @@ import (
 )
 
 // ProveHeldMembers returns the events of scope in blocks, in the compressed form. The blocks are those of groups.Store.ProveMembers.
-func (p *Prover) ProveHeldMembers(ctx context.Context, scope claim.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
-	members := takeBuilder(&p.claimBuilders)
-	defer p.claimBuilders.Put(members)
-	if err := p.proveBlocks(ctx, members, groups.NewQuery(scope), blocks); err != nil {
-		return nil, err
-	}
-	return members.CompressedMembers(), nil
+func (p *Prover) ProveHeldMembers(ctx context.Context, scope claim.Scope, blocks []index.HeightCount) (proven claim.ProvenMembers, _ error) {
+	err := p.proveBlocks(ctx, groups.NewQuery(scope), blocks, func(members *memberproof.Builder) { proven = members.CompressedMembers() })
+	return proven, err
 }
 
 // ProveOnCallersWorker is ProveHeldMembers for a caller that holds one of p.Workers.
 func (p *Prover) ProveOnCallersWorker(scope claim.Scope, blocks []index.HeightCount) (claim.ProvenMembers, error) {
-	members := takeBuilder(&p.partBuilders)
-	defer p.partBuilders.Put(members)
+	members := takeBuilder(&p.smallBuilders)
+	defer p.smallBuilders.Put(members)
 	query := groups.NewQuery(scope)
 	for task := range slices.Chunk(blocks, blocksPerTask) {
 		if err := p.Groups.ProveMembers(members, query, task); err != nil {

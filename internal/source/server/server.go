@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"runtime"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wuyan-lending/bcr/internal/encoding/protosize"
 	"github.com/wuyan-lending/bcr/internal/index"
 	"github.com/wuyan-lending/bcr/internal/index/remote"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
@@ -56,9 +58,10 @@ func (s *service) newHandler(metrics *prometheus.Registry) http.Handler {
 	mux.Handle(remote.NewHandler(s.source.Index.Reader, s.wholeIndex, config))
 	config.Metrics, config.CountRefusal = metrics, func(className, _ string, _ error) { refusals.WithLabelValues(className).Inc() }
 	gate := admission.NewGate(config)
-	mux.Handle(gate.WrapService(bcrv1connect.NewSourceServiceHandler(monitoredService{s}, httpserver.WithDefaults())))
+	options := connect.WithHandlerOptions(httpserver.WithDefaults(), connect.WithCodec(recyclingCodec{protosize.Requests}))
+	mux.Handle(gate.WrapService(bcrv1connect.NewSourceServiceHandler(monitoredService{s}, options)))
 	if s.source.Peers != nil {
-		mux.Handle(gate.WrapService(bcrv1connect.NewShardServiceHandler(monitoredShardService{shardService{s}}, httpserver.WithDefaults())))
+		mux.Handle(gate.WrapService(bcrv1connect.NewShardServiceHandler(monitoredShardService{shardService{s}}, options)))
 	}
 	return mux
 }
