@@ -16,6 +16,8 @@ const (
 	maxLaneBlocks = 8
 	// minPaddingSize is SHA-256's end marker and length.
 	minPaddingSize = 1 + 8
+	// queueLength lets the AVX-512 kernel run several times in a row. Single calls between a prover's other work took twice as long.
+	queueLength = 8 * treehash.LaneCount
 )
 
 // Hasher computes merkle.HashLeaf of many encodings, several at once where the CPU can. The zero value is
@@ -28,9 +30,9 @@ type Hasher struct {
 
 type laneQueue struct {
 	usedLanes   int
-	leafIndexes [treehash.LaneCount]int
-	// messages has a spare block, into which Add may write zeros.
-	messages [(treehash.LaneCount*maxLaneBlocks + 1) * sha256.BlockSize]byte
+	leafIndexes [queueLength]int
+	// messages is nil until its first use. It has a spare block, into which Add may write zeros.
+	messages []byte
 }
 
 // Add appends the leaf of encoding, and keeps no reference to encoding.
@@ -42,13 +44,16 @@ func (h *Hasher) Add(encoding []byte) {
 	}
 	queue := &h.queues[blockCount-1]
 	messageSize := blockCount * sha256.BlockSize
+	if queue.messages == nil {
+		queue.messages = make([]byte, queueLength*messageSize+sha256.BlockSize)
+	}
 	message := queue.messages[queue.usedLanes*messageSize:]
 	padding := message[copy(message, encoding):]
 	padding[0], *(*[sha256.BlockSize]byte)(padding[1:]) = 0x80, [sha256.BlockSize]byte{} // A fixed size needs no call.
 	binary.BigEndian.PutUint64(message[messageSize-8:], 8*uint64(len(encoding)))
 	queue.leafIndexes[queue.usedLanes] = len(h.leaves)
 	h.leaves = append(h.leaves, common.Hash{})
-	if queue.usedLanes++; queue.usedLanes == treehash.LaneCount {
+	if queue.usedLanes++; queue.usedLanes == queueLength {
 		h.flushQueue(blockCount)
 	}
 }
@@ -57,13 +62,13 @@ func (h *Hasher) flushQueue(blockCount int) {
 	queue := &h.queues[blockCount-1]
 	leafIndexes := queue.leafIndexes[:queue.usedLanes]
 	queue.usedLanes = 0
-	if len(leafIndexes) == 0 {
-		return
-	}
-	var digests [treehash.LaneCount]common.Hash
-	treehash.HashMessages(&digests, queue.messages[:], len(leafIndexes), blockCount)
-	for lane, leafIndex := range leafIndexes {
-		h.leaves[leafIndex] = digests[lane]
+	for start := 0; start < len(leafIndexes); start += treehash.LaneCount {
+		var digests [treehash.LaneCount]common.Hash
+		lanes := leafIndexes[start:min(start+treehash.LaneCount, len(leafIndexes))]
+		treehash.HashMessages(&digests, queue.messages[start*blockCount*sha256.BlockSize:], len(lanes), blockCount)
+		for lane, leafIndex := range lanes {
+			h.leaves[leafIndex] = digests[lane]
+		}
 	}
 }
 
