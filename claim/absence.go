@@ -51,7 +51,9 @@ func (m Members) ProveAbsence(position ledger.Position) (AbsenceProof, error) {
 	if found {
 		return AbsenceProof{}, newMembershipError(position, successor)
 	}
-	leaves, err := m.hashLeaves(new(leafhash.Hasher))
+	hasher := leafHashers.Get().(*leafhash.Hasher)
+	defer leafHashers.Put(hasher)
+	leaves, err := m.hashLeaves(hasher)
 	if err != nil {
 		return AbsenceProof{}, err
 	}

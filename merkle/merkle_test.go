@@ -83,6 +83,23 @@ func TestBatchRecomputesTheRootsOfTreesOfDifferentHeights(t *testing.T) {
 	}
 }
 
+func TestSiblingCountEqualsThatOfEveryMultiproof(t *testing.T) {
+	for leafCount := 1; leafCount <= 13; leafCount++ {
+		for subset := 1; subset < 1<<leafCount; subset++ {
+			var indexes []uint32
+			for index := range uint32(leafCount) {
+				if subset>>index&1 == 1 {
+					indexes = append(indexes, index)
+				}
+			}
+			expected := 0
+			treehash.VisitSiblings(leafCount, indexes, func(int, int) { expected++ })
+			require.Equal(t, expected, treehash.CountSiblings(uint32(leafCount), indexes), "indexes %v of %d leaves", indexes, leafCount)
+		}
+	}
+	require.Equal(t, 2*treehash.MaxDepth-3, treehash.CountSiblings(math.MaxUint32, []uint32{0, math.MaxUint32 - 1}))
+}
+
 func TestInnerNodeIsNotALeaf(t *testing.T) {
 	tree, leaves := buildTree(4)
 	left, right := hashPair(leaves[0], leaves[1]), hashPair(leaves[2], leaves[3])

@@ -17,7 +17,7 @@ func TestLeafHasherEqualsHashLeafForEverySize(t *testing.T) {
 	for firstSize := range 600 {
 		hasher.Reset()
 		var expected []common.Hash
-		for i := range 1 + firstSize%67 {
+		for i := range 1 + firstSize*7%450 {
 			encoding := make([]byte, firstSize+i%3*40)
 			_, _ = random.Read(encoding)
 			hasher.Add(encoding)
