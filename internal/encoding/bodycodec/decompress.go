@@ -2,6 +2,7 @@ package bodycodec
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -31,17 +32,25 @@ func (d *decompressor) readHeader() int {
 func GetMembersSize(body []byte) int { return (&decompressor{unread: body}).readHeader() }
 
 // DecompressBody returns the packed members in a body, which need not be canonical. It fails if they exceed MaxMembersSize.
-func DecompressBody(body []byte) ([]byte, error) { return DecompressInto(nil, body) }
-
-// DecompressInto is DecompressBody with the memory of buffer, if that is large enough.
-func DecompressInto(buffer, body []byte) ([]byte, error) {
-	d := decompressor{body: body, unread: body}
-	if size := d.readHeader(); buffer == nil || size > cap(buffer) {
-		d.members = make([]byte, size)
-	} else {
-		d.members = buffer[:size:size]
-		clear(d.members)
+func DecompressBody(body []byte) ([]byte, error) {
+	members := make([]byte, GetMembersSize(body))
+	if err := fillMembers(members, body); err != nil {
+		return nil, err
 	}
+	return members, nil
+}
+
+// AppendMembers appends the result of DecompressBody to dst. After an error, the appended bytes are unspecified.
+func AppendMembers(dst, body []byte) ([]byte, error) {
+	start := len(dst)
+	dst = append(dst, make([]byte, GetMembersSize(body))...)
+	return dst, fillMembers(slices.Clip(dst[start:]), body)
+}
+
+// fillMembers decompresses body into members, which is GetMembersSize zeros.
+func fillMembers(members, body []byte) error {
+	d := decompressor{body: body, unread: body, members: members}
+	d.readHeader()
 	var height uint64
 	start, previousSize := 0, 0
 	for !d.isMalformed && len(d.members)-start >= ledger.MinPackedEventSize {
@@ -58,10 +67,10 @@ func DecompressInto(buffer, body []byte) ([]byte, error) {
 		start, previousSize = start+size, size
 	}
 	if d.isMalformed || len(d.unread) != len(d.members)-start {
-		return nil, apierror.New(apierror.InvalidArgument, "the body is malformed")
+		return apierror.New(apierror.InvalidArgument, "the body is malformed")
 	}
 	copy(d.members[start:], d.unread)
-	return d.members, nil
+	return nil
 }
 
 func (d *decompressor) readVarint() uint64 {

@@ -42,18 +42,15 @@ func GatherParts(ctx context.Context, blocks *bcrv1.MemberBlocks, shardCount uin
 	if err != nil {
 		return Proof{}, err
 	}
-	parts := make([]part, shardCount)
+	received := make([]claim.ProvenMembers, shardCount)
 	group, ctx := errgroup.WithContext(ctx)
 	for shardIndex, request := range requests {
 		if request == nil {
 			continue
 		}
-		group.Go(func() error {
-			proven, err := provePart(ctx, uint32(shardIndex), request)
-			if err != nil {
-				return err
-			}
-			return describeMalformedPart(uint32(shardIndex), parts[shardIndex].decodeSections(proven, len(request.GetHeights())))
+		group.Go(func() (err error) {
+			received[shardIndex], err = provePart(ctx, uint32(shardIndex), request)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -61,6 +58,15 @@ func GatherParts(ctx context.Context, blocks *bcrv1.MemberBlocks, shardCount uin
 	}
 	merged := mergers.Get().(*merger)
 	defer merged.releaseMerger()
+	parts := make([]part, shardCount)
+	for shardIndex, request := range requests {
+		if request == nil {
+			continue
+		}
+		if err := merged.decodePart(&parts[shardIndex], received[shardIndex], len(request.GetHeights())); err != nil {
+			return Proof{}, describeMalformedPart(uint32(shardIndex), err)
+		}
+	}
 	for i, shardIndex := range blocks.GetShardIndexes() {
 		if err := merged.moveBlock(&parts[shardIndex], blocks.GetHeights()[i], int(blocks.GetCounts()[i])); err != nil {
 			return Proof{}, describeMalformedPart(shardIndex, err)
@@ -74,9 +80,6 @@ func GatherParts(ctx context.Context, blocks *bcrv1.MemberBlocks, shardCount uin
 }
 
 func describeMalformedPart(shardIndex uint32, err error) error {
-	if err == nil {
-		return nil
-	}
 	return apierror.New(apierror.Unavailable, "shard %d: %v", shardIndex, err)
 }
 
@@ -114,8 +117,8 @@ func splitBlocks(blocks *bcrv1.MemberBlocks, shardCount uint32) ([]*bcrv1.ProveM
 // part is the blocks of one shard that merger.moveBlock has not taken yet.
 type part struct{ members, eventCounts, multiproofs []byte }
 
-// decodeSections is the inverse of Builder.CompressedMembers for blockCount blocks. p aliases compressed.
-func (p *part) decodeSections(compressed claim.ProvenMembers, blockCount int) (err error) {
+// decodePart is the inverse of Builder.CompressedMembers for blockCount blocks. p aliases compressed and m.decompressed.
+func (m *merger) decodePart(p *part, compressed claim.ProvenMembers, blockCount int) (err error) {
 	if !compressed.IsCompressed() {
 		return errTruncated
 	}
@@ -124,23 +127,29 @@ func (p *part) decodeSections(compressed claim.ProvenMembers, blockCount int) (e
 		return errTruncated
 	}
 	p.eventCounts, p.multiproofs = compressed[bodyEnd:][:blockCount*countSize], compressed[bodyEnd+blockCount*countSize:]
-	p.members, err = bodycodec.DecompressBody(compressed[countSize:bodyEnd])
+	body, start := compressed[countSize:bodyEnd], len(m.decompressed)
+	if start+bodycodec.GetMembersSize(body) > bodycodec.MaxMembersSize {
+		return fmt.Errorf("the members of the parts exceed %d bytes", bodycodec.MaxMembersSize)
+	}
+	m.decompressed, err = bodycodec.AppendMembers(m.decompressed, body)
+	p.members = m.decompressed[start:]
 	return err
 }
 
 // merger is the reusable memory of GatherParts. multiproofs aliases the parts, so that most of their bytes are copied only once.
 type merger struct {
-	members, eventCounts []byte
-	multiproofs          [][]byte
-	hasher               leafhash.Hasher
-	logIndexes           []uint32
+	// decompressed has the members by part, and members has them in order.
+	decompressed, members, eventCounts []byte
+	multiproofs                        [][]byte
+	hasher                             leafhash.Hasher
+	logIndexes                         []uint32
 }
 
 var mergers = sync.Pool{New: func() any { return new(merger) }}
 
 func (m *merger) releaseMerger() {
 	clear(m.multiproofs)
-	m.members, m.eventCounts, m.multiproofs = m.members[:0], m.eventCounts[:0], m.multiproofs[:0]
+	m.decompressed, m.members, m.eventCounts, m.multiproofs = m.decompressed[:0], m.members[:0], m.eventCounts[:0], m.multiproofs[:0]
 	m.hasher.Reset()
 	mergers.Put(m)
 }
