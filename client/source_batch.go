@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +23,8 @@ const (
 	// maxLonePreparations is below the number of calls that a source runs at once. The others wait in order, which costs the source
 	// neither a connection nor a refusal, and lets no claim starve.
 	maxLonePreparations = 96
+	// A batch that ends within minProgressDelay resets no timer of its callers. Those expire much later.
+	minProgressDelay = time.Second
 )
 
 type preparationBatch = batch[*bcrv1.PrepareClaimRequest, bcrv1.PrepareClaimResponse]
@@ -67,21 +72,50 @@ func callInSourceBatch[Request proto.Message, Response any](ctx context.Context,
 }
 
 func (s *batchingSource) sendBatch(sent *preparationBatch) error {
+	startTime, unreportedBytes := time.Now(), 0
 	ctx := context.WithValue(upload.WithOldestStartTime(sent.ctx, sent.callers), progressKey{}, func(byteCount int) {
+		if unreportedBytes += byteCount; time.Since(startTime) < minProgressDelay {
+			return
+		}
 		for _, caller := range sent.callers {
 			if reportProgress, isSet := caller.Value(progressKey{}).(progressFunc); isSet {
-				reportProgress(byteCount)
+				reportProgress(unreportedBytes)
 			}
 		}
+		unreportedBytes = 0
 	})
-	response, err := s.BatchPrepareClaims(ctx, &bcrv1.BatchPrepareClaimsRequest{Requests: sent.requests})
+	request, filters := shareFilters(sent.requests)
+	response, err := s.BatchPrepareClaims(ctx, request)
 	if err != nil || len(response.GetResponses()) != len(sent.requests) {
 		return err
 	}
 	for index, prepared := range response.GetResponses() {
+		if scope := prepared.GetClaim().GetScope(); scope != nil && filters[index] != nil {
+			scope.Filter = filters[index]
+		}
 		if prepared.GetClaim() != nil {
 			sent.results[index] <- prepared
 		}
 	}
 	return nil
+}
+
+// shareFilters returns a batch that has each encoded filter once, since that is most of an empty claim's request and response. It
+// moves those filters from requests to removed.
+func shareFilters(requests []*bcrv1.PrepareClaimRequest) (_ *bcrv1.BatchPrepareClaimsRequest, removed []*bcrv1.Filter) {
+	batch := &bcrv1.BatchPrepareClaimsRequest{Requests: requests, FilterNumbers: make([]uint32, len(requests))}
+	removed = make([]*bcrv1.Filter, len(requests))
+	for i, request := range requests {
+		scope := request.GetClaim().GetScope()
+		encoded := scope.GetFilter().GetEncoded()
+		if len(encoded) == 0 || len(scope.GetFilter().GetClauses()) > 0 {
+			continue
+		}
+		index := slices.IndexFunc(batch.SharedFilters, func(shared []byte) bool { return bytes.Equal(shared, encoded) })
+		if index < 0 {
+			index, batch.SharedFilters = len(batch.SharedFilters), append(batch.SharedFilters, encoded)
+		}
+		batch.FilterNumbers[i], removed[i], scope.Filter = uint32(index+1), scope.Filter, nil
+	}
+	return batch, removed
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -20,8 +21,8 @@ import (
 // echoSource returns each request's claim, and refuses one with the bond 0. Its batches leave the odd bonds out.
 type echoSource struct {
 	bcrv1connect.UnimplementedSourceServiceHandler
-	editBatch    func(*bcrv1.BatchPrepareClaimsResponse) error
-	batchedCount atomic.Int64
+	editBatch                      func(*bcrv1.BatchPrepareClaimsResponse) error
+	batchedCount, wrongFilterCount atomic.Int64
 }
 
 func (*echoSource) PrepareClaim(_ context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
@@ -34,9 +35,14 @@ func (*echoSource) PrepareClaim(_ context.Context, request *bcrv1.PrepareClaimRe
 func (s *echoSource) BatchPrepareClaims(_ context.Context, request *bcrv1.BatchPrepareClaimsRequest) (*bcrv1.BatchPrepareClaimsResponse, error) {
 	time.Sleep(overlapTime)
 	response := new(bcrv1.BatchPrepareClaimsResponse)
-	for _, next := range request.GetRequests() {
-		prepared := new(bcrv1.PrepareClaimResponse)
-		if bond := next.GetClaim().GetBond(); bond != 0 && bond%2 == 0 {
+	for index, next := range request.GetRequests() {
+		prepared, filter := new(bcrv1.PrepareClaimResponse), next.GetClaim().GetScope().GetFilter().GetEncoded()
+		if number := request.GetFilterNumbers()[index]; number > 0 {
+			filter = request.GetSharedFilters()[number-1]
+		}
+		if bond := next.GetClaim().GetBond(); len(filter) != int(bond%3) || len(request.GetSharedFilters()) > 2 {
+			s.wrongFilterCount.Add(1)
+		} else if bond != 0 && bond%2 == 0 {
 			prepared.Claim = next.GetClaim()
 			s.batchedCount.Add(1)
 		}
@@ -65,13 +71,18 @@ func TestEachConcurrentPreparationGetsItsOwnResult(t *testing.T) {
 			var calls sync.WaitGroup
 			for bond := range uint64(100) {
 				calls.Go(func() {
-					response, err := sources[0].PrepareClaim(t.Context(), &bcrv1.PrepareClaimRequest{Claim: &bcrv1.Claim{Bond: bond}})
+					encodedFilter := bytes.Repeat([]byte{1}, int(bond%3))
+					request := &bcrv1.PrepareClaimRequest{Claim: &bcrv1.Claim{Bond: bond, Scope: &bcrv1.Scope{Filter: &bcrv1.Filter{Encoded: encodedFilter}}}}
+					response, err := sources[0].PrepareClaim(t.Context(), request)
+					assert.Len(t, response.GetClaim().GetScope().GetFilter().GetEncoded(), len(encodedFilter), "bond %d", bond)
+					assert.Equal(t, encodedFilter, request.GetClaim().GetScope().GetFilter().GetEncoded(), "the request of bond %d", bond)
 					assert.Equal(t, bond == 0, apierror.ReasonOf(err) == apierror.InvalidScope, "bond %d: %v", bond, err)
 					assert.Equal(t, bond, response.GetClaim().GetBond())
 				})
 			}
 			calls.Wait()
 			require.Positive(t, served.batchedCount.Load())
+			require.Zero(t, served.wrongFilterCount.Load())
 		})
 	}
 }

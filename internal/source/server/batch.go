@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +26,23 @@ const (
 
 // BatchPrepareClaims implements SourceService.
 func (s *service) BatchPrepareClaims(ctx context.Context, request *bcrv1.BatchPrepareClaimsRequest) (*bcrv1.BatchPrepareClaimsResponse, error) {
+	numbers, filters := request.GetFilterNumbers(), request.GetSharedFilters()
+	if len(numbers) > 0 && (len(numbers) != len(request.GetRequests()) || uint64(slices.Max(numbers)) > uint64(len(filters))) {
+		return nil, apierror.New(apierror.InvalidArgument, "filter_numbers needs an element of at most %d for each of the %d requests", len(filters), len(request.GetRequests()))
+	}
+	for i, number := range numbers {
+		if scope := request.GetRequests()[i].GetClaim().GetScope(); scope != nil && number > 0 {
+			scope.Filter = &bcrv1.Filter{Encoded: filters[number-1]}
+		}
+	}
 	responses, err := serveClientBatch(ctx, request.GetRequests(), multiplex.MaxPreparedClaims, func(element *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
 		return s.prepareClaim(ctx, element, maxBatchedMembers)
 	})
+	for i, response := range responses[:min(len(numbers), len(responses))] {
+		if scope := response.GetClaim().GetScope(); scope != nil && numbers[i] > 0 {
+			scope.Filter = nil
+		}
+	}
 	return &bcrv1.BatchPrepareClaimsResponse{Responses: responses}, err
 }
 

@@ -37,6 +37,28 @@ func TestBatchPreparesOnlyTheSmallAndValidClaims(t *testing.T) {
 	require.Equal(t, apierror.LimitExceeded, apierror.ReasonOf(err))
 }
 
+func TestBatchSharesFilters(t *testing.T) {
+	fixture := newFixture(t, []ledger.Event{topicMatch}, nil)
+	request := fixture.newPrepareRequest(0)
+	request.Claim.Authorization.Salt = fixture.scope.SourceID.Hex()
+	expected, err := fixture.PrepareClaim(t.Context(), request)
+	require.NoError(t, err)
+	withoutFilter, expectedWithoutFilter := proto.CloneOf(request), proto.CloneOf(expected)
+	withoutFilter.Claim.Scope.Filter, expectedWithoutFilter.Claim.Scope.Filter = nil, nil
+	batch := &bcrv1.BatchPrepareClaimsRequest{
+		Requests:      []*bcrv1.PrepareClaimRequest{withoutFilter, request, withoutFilter, {}},
+		SharedFilters: [][]byte{{1}, fixture.scope.Filter.Encode()}, FilterNumbers: []uint32{2, 0, 1, 2},
+	}
+	actual, err := fixture.BatchPrepareClaims(t.Context(), batch)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(&bcrv1.BatchPrepareClaimsResponse{Responses: []*bcrv1.PrepareClaimResponse{expectedWithoutFilter, expected, {}, {}}}, actual))
+
+	for _, batch.FilterNumbers = range [][]uint32{{2}, {3, 0, 0, 0}, {0, 0, 0, 0, 0}} {
+		_, err = fixture.BatchPrepareClaims(t.Context(), batch)
+		require.Equal(t, apierror.InvalidArgument, apierror.ReasonOf(err), "filter_numbers %v", batch.GetFilterNumbers())
+	}
+}
+
 func TestSlowRequestsOfABatchOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime, callCounts := time.Now(), make([]int, 2*maxConcurrentRequests)

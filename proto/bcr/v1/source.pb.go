@@ -578,7 +578,12 @@ func (x *MemberBlocks) GetShardIndexes() []uint32 {
 type BatchPrepareClaimsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32.
-	Requests      []*PrepareClaimRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests []*PrepareClaimRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Canonical encodings of filters that several requests may share.
+	SharedFilters [][]byte `protobuf:"bytes,2,rep,name=shared_filters,json=sharedFilters,proto3" json:"shared_filters,omitempty"`
+	// Unless it is empty, an element for each request: 0, or 1 plus the index in shared_filters of its claim.scope.filter, which its
+	// response then omits too.
+	FilterNumbers []uint32 `protobuf:"varint,3,rep,packed,name=filter_numbers,json=filterNumbers,proto3" json:"filter_numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +621,20 @@ func (*BatchPrepareClaimsRequest) Descriptor() ([]byte, []int) {
 func (x *BatchPrepareClaimsRequest) GetRequests() []*PrepareClaimRequest {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+func (x *BatchPrepareClaimsRequest) GetSharedFilters() [][]byte {
+	if x != nil {
+		return x.SharedFilters
+	}
+	return nil
+}
+
+func (x *BatchPrepareClaimsRequest) GetFilterNumbers() []uint32 {
+	if x != nil {
+		return x.FilterNumbers
 	}
 	return nil
 }
@@ -1021,9 +1040,11 @@ const file_bcr_v1_source_proto_rawDesc = "" +
 	"\fMemberBlocks\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\x12#\n" +
-	"\rshard_indexes\x18\x03 \x03(\rR\fshardIndexes\"T\n" +
+	"\rshard_indexes\x18\x03 \x03(\rR\fshardIndexes\"\xa2\x01\n" +
 	"\x19BatchPrepareClaimsRequest\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.bcr.v1.PrepareClaimRequestR\brequests\"X\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.bcr.v1.PrepareClaimRequestR\brequests\x12%\n" +
+	"\x0eshared_filters\x18\x02 \x03(\fR\rsharedFilters\x12%\n" +
+	"\x0efilter_numbers\x18\x03 \x03(\rR\rfilterNumbers\"X\n" +
 	"\x1aBatchPrepareClaimsResponse\x12:\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1c.bcr.v1.PrepareClaimResponseR\tresponses\"\xb9\x01\n" +
 	"\x12ProveEventsRequest\x12#\n" +
