@@ -1,41 +1,52 @@
-// Compares a combined verdict with its slowest chain's, through the CLI, HTTP and TypeScript. After scripts/test-web:
+// Compares a combined verdict with its slowest chain's, through the CLI, HTTP, Go and TypeScript. After scripts/test-web:
 //
-//   CHAINS=ethereum,base WALLET_COUNT=2000000 PROCESSOR_IDS=0,1,2 node test/web/combined.benchmark.js
+//   WALLET_COUNT=2000000 PROCESSORS="0-3 4-7 8-11 12-15 16-31" node test/web/combined.benchmark.js
 //
-// PROCESSOR_IDS, if set, gives each chain's processes one processor, and the last to the lender.
-import { execFile, execFileSync } from "node:child_process";
+// PROCESSORS, if set, has the processors of each of CHAINS, and then the lender's. CASES is a pattern for the names of the comparisons.
+import assert from "node:assert/strict";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { connect, createServer } from "node:net";
 import { join } from "node:path";
-import { test } from "node:test";
+import { createInterface } from "node:readline";
+import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { Worker } from "node:worker_threads";
 import { Client, CombinedClient, parseChains, parseRequirements, VerdictKind } from "@wuyan-lending/bcr";
-import { repositoryDirectory, startCluster } from "./cluster.js";
+import {
+  oftenLiquidatedWallet,
+  onceLiquidatedWallet,
+  repositoryDirectory,
+  startCluster,
+  twiceLiquidatedWallet,
+} from "./cluster.js";
 
-const names = (process.env.CHAINS ?? "ethereum,base,optimism,arbitrum").split(",");
-const wallets = Array.from({ length: Number(process.env.WALLET_COUNT ?? 200_000) }, () => `0x${randomBytes(20).toString("hex")}`);
+const { CHAINS = "ethereum,base,optimism,arbitrum", WALLET_COUNT = 200_000, BOOK_REPEAT_COUNT = 3, CASES = "" } = process.env;
+const names = CHAINS.split(",");
+const liquidatedWallets = [onceLiquidatedWallet, twiceLiquidatedWallet, oftenLiquidatedWallet];
+/** These wallets are liquidated on Ethereum, which must be the first chain. */
+const isLiquidated = (index) => index % 100 === 99;
+const addresses = randomBytes(20 * Number(WALLET_COUNT));
+const book = Array.from({ length: Number(WALLET_COUNT) }, (_, index) =>
+  isLiquidated(index) ? liquidatedWallets[index % 3] : `0x${addresses.toString("hex", 20 * index, 20 * index + 20)}`,
+).join("\n");
+const wallets = book.split("\n");
+const [wallet] = wallets;
 const cluster = await startCluster("--replicas=1", ...names.flatMap((name) => ["--chain", name]));
 const [bookPath, chainsPath] = ["book.csv", "lender-chains.json"].map((name) => join(cluster.dataDirectory, name));
-writeFileSync(bookPath, wallets.join("\n"));
+const [bcrPath, readerPath] = ["bcr", "combined-reader"].map((name) => join(repositoryDirectory, "bin", name));
+writeFileSync(bookPath, book);
 const requirements = parseRequirements(cluster.runCommand("policy", "requirements"));
 const policy = { builtin: "never-liquidated" };
 const jsonRequirements = requirements.map(({ chain, registryId }) => ({ chain, registryId, policy }));
 
-/** Returns the URL of a proxy that adds roundTripMs to url. */
+/** Returns the URL of a proxy that adds roundTripMs to url. It has a thread of its own, so it does not delay the lender. */
 async function startProxy(url, roundTripMs) {
-  const server = createServer({ noDelay: true }, (downstream) => {
-    const upstream = connect({ port: new URL(url).port, host: "127.0.0.1", noDelay: true });
-    upstream
-      .on("data", (chunk) => setTimeout(() => downstream.write(chunk), roundTripMs))
-      .on("error", () => downstream.destroy());
-    downstream.on("error", () => upstream.destroy()).pipe(upstream);
-    for (const socket of [upstream, downstream]) socket.unref();
-  });
-  await once(server.listen(0, "127.0.0.1").unref(), "listening");
-  return `http://127.0.0.1:${server.address().port}`;
+  const proxy = new Worker(new URL("delay-proxy.js", import.meta.url), { workerData: { port: new URL(url).port, roundTripMs } });
+  after(() => proxy.terminate());
+  return `http://127.0.0.1:${await once(proxy, "message")}`;
 }
 
 /** Writes the lender's chains.json, and returns its chains. */
@@ -49,16 +60,43 @@ async function connectChains(roundTripMs) {
   return parseChains(JSON.stringify(file));
 }
 
-function runVerdict(flags, chain) {
-  const args = ["verdict", "--genesis", chainsPath, ...flags, ...(chain ? ["--chain", chain.name] : [])];
-  return promisify(execFile)(join(repositoryDirectory, "bin/bcr"), args);
+/** Returns a function that has the Go lender read one chain, or all, and resolves to the milliseconds that it measured. */
+function startGoLender() {
+  const lender = spawn(readerPath, [chainsPath, bookPath], { stdio: ["pipe", "pipe", "inherit"] });
+  after(() => lender.kill());
+  const lines = createInterface(lender.stdout)[Symbol.asyncIterator]();
+  return async (method, chain) => {
+    lender.stdin.write(`${method} ${chain?.name ?? "all"}\n`);
+    return Number((await lines.next()).value ?? assert.fail("the Go lender exited"));
+  };
+}
+
+const runVerdict = (...flags) => promisify(execFile)(bcrPath, ["verdict", "--genesis", chainsPath, ...flags]);
+const selectChain = (chain) => (chain ? ["--chain", chain.name] : []);
+
+/** Returns the flags of a combined verdict that requires only chain. */
+function pinChain(chain) {
+  const path = join(cluster.dataDirectory, `${chain.name}.yaml`);
+  writeFileSync(path, `include: never-liquidated\nchains: {${chain.name}: {registry_id: "${chain.registryId}"}}\n`);
+  return ["--policy", path];
+}
+
+async function writeBook(extension, flags) {
+  const outputFlags = ["--force", "--output", `${bookPath}.${extension}`];
+  const { stderr } = await runVerdict("--wallets", bookPath, ...outputFlags, ...flags).catch((failure) => failure);
+  assert.equal(stderr, `${(wallets.length / 100) * 99} CLEAN, ${wallets.length / 100} EVENTS_FOUND\n`);
+}
+
+function checkKinds(verdicts, clean = VerdictKind.CLEAN, eventsFound = VerdictKind.EVENTS_FOUND) {
+  assert.ok(verdicts.every(({ kind }, index) => kind === (isLiquidated(index) ? eventsFound : clean)));
 }
 
 async function postJson({ replicaUrls }, method, request) {
   const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request) };
   const response = await fetch(`${replicaUrls[0]}/bcr.v1.${method}`, options);
   if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const { verdict, outlines, outlineIndexes } = await response.json();
+  checkKinds(outlineIndexes?.map((index) => outlines[index]) ?? [verdict], "VERDICT_KIND_CLEAN", "VERDICT_KIND_EVENTS_FOUND");
 }
 
 async function postBatches(chain, method, request) {
@@ -69,67 +107,80 @@ async function postBatches(chain, method, request) {
       await postJson(chain, method, { ...request, wallets: wallets.slice(offset - 2000, offset) });
     }
   };
-  await Promise.all([sendBatches(), sendBatches()]);
+  await Promise.all(Array.from({ length: 8 }, sendBatches));
 }
 
-/** Alternates between read(undefined), which is combined, and read(chain) for each of chains. It prints the medians and ranges. */
+/**
+ * Alternates between read(undefined), which is combined, and read(chain, index) for each of chains. A read that resolves to a number
+ * has timed itself. It prints the median and range of the combined reads and of the slowest chain's, in milliseconds.
+ */
 async function compareTimes(name, chains, repeatCount, read) {
+  if (!name.match(CASES)) return;
   const times = [undefined, ...chains].map(() => []);
   for (let repeat = 0; repeat < repeatCount; repeat++) {
     for (const [index, chain] of [undefined, ...chains].entries()) {
       const startTime = performance.now();
-      await read(chain, index - 1);
-      times[index].push(performance.now() - startTime);
+      const result = await read(chain, index - 1);
+      times[index].push(typeof result === "number" ? result : performance.now() - startTime);
     }
   }
   const getMedian = (values) => values.sort((left, right) => left - right)[values.length >> 1];
   const [combined, ...singles] = times;
   const [slowest] = singles.sort((left, right) => getMedian(right) - getMedian(left));
-  const formatTimes = (values) => `${getMedian(values).toFixed(1)} ms (${values[0].toFixed(1)} to ${values.at(-1).toFixed(1)})`;
-  console.log(
-    `${name}: ${formatTimes(combined)} / ${formatTimes(slowest)} = ${(getMedian(combined) / getMedian(slowest)).toFixed(2)}`,
+  const formatTime = (value) => value.toFixed(value < 100 ? 2 : 0);
+  const formatTimes = (values) => `${formatTime(getMedian(values))} (${formatTime(values[0])} to ${formatTime(values.at(-1))})`;
+  const ratio = getMedian(combined) / getMedian(slowest);
+  console.log(`${name}: ${formatTimes(combined)} / ${formatTimes(slowest)} = ${ratio.toFixed(2)}`);
+}
+
+function assignProcessors(lists) {
+  const setAffinity = (pid, list) => execFileSync("taskset", ["-apc", list, String(pid)]);
+  for (const line of execFileSync("pgrep", ["-af", cluster.dataDirectory], { encoding: "utf8" }).trim().split("\n")) {
+    setAffinity(Number.parseInt(line, 10), lists[Math.max(names.indexOf(line.match(/\/chains\/([^/]+)\//)?.[1]), 0)]);
+  }
+  setAffinity(process.pid, lists.at(-1));
+}
+
+async function compareWallet(roundTripMs, repeatCount) {
+  const chains = await connectChains(roundTripMs);
+  const [combined, clients] = [new CombinedClient(chains, requirements), chains.map((chain) => new Client(chain))];
+  while ((await combined.getVerdict(wallet)).kind !== VerdictKind.CLEAN) await sleep(200);
+  const [label, readInGo] = [`wallet at ${roundTripMs} ms`, startGoLender()];
+  await compareTimes(`CLI, ${label}`, chains, 11, (chain) => runVerdict("--wallet", wallet, ...selectChain(chain)));
+  await compareTimes(`HTTP, ${label}`, chains, repeatCount, (chain) =>
+    chain
+      ? postJson(chain, "RegistryService/GetVerdict", { wallet, policy })
+      : postJson(chains[0], "CombinedService/GetCombinedVerdict", { wallet, requirements: jsonRequirements }),
+  );
+  await compareTimes(`Go, ${label}`, chains, repeatCount, (chain) => readInGo("wallet", chain));
+  await compareTimes(`TypeScript, ${label}`, chains, repeatCount, async (chain, index) =>
+    checkKinds([await (chain ? clients[index].getVerdict(wallet, requirements[index].policy) : combined.getVerdict(wallet))]),
   );
 }
 
-function assignCores(cores) {
-  const setCore = (pid, core) => execFileSync("taskset", ["-apc", core, String(pid)]);
-  for (const line of execFileSync("pgrep", ["-af", cluster.dataDirectory], { encoding: "utf8" }).trim().split("\n")) {
-    setCore(Number.parseInt(line, 10), cores[Math.max(names.indexOf(line.match(/\/chains\/([^/]+)\//)?.[1]), 0)]);
-  }
-  setCore(process.pid, cores.at(-1));
+/** The chains take equally long for a book, so only the first is read alone. Both sides get the same fields, except with --chain. */
+async function compareBook() {
+  const [chains, readInGo] = [await connectChains(0), startGoLender()];
+  const compareReads = (name, read) => compareTimes(name, [chains[0]], Number(BOOK_REPEAT_COUNT), read);
+  await compareReads("CLI, book, CSV", (chain) => writeBook("csv", chain ? pinChain(chain) : []));
+  await compareReads("CLI, book, JSON Lines", (chain) => writeBook("jsonl", chain ? pinChain(chain) : []));
+  await compareReads("CLI, book, CSV against --chain", (chain) => writeBook("csv", selectChain(chain)));
+  await compareReads("HTTP, book", (chain) =>
+    chain
+      ? postBatches(chain, "RegistryService/BatchGetVerdicts", { policy, outline: true })
+      : postBatches(chains[0], "CombinedService/BatchGetCombinedVerdicts", { requirements: jsonRequirements, outline: true }),
+  );
+  await compareReads("Go, book", (chain) => readInGo("outlines", chain));
+  await compareReads("Go, book with coverage", (chain) => readInGo("verdicts", chain));
+  const [combined, first] = [requirements, requirements.slice(0, 1)].map((required) => new CombinedClient(chains, required));
+  await compareReads("TypeScript, book", async (chain) => checkKinds(await (chain ? first : combined).getOutlines(wallets)));
 }
 
 test("combined verdicts", async () => {
-  for (const name of names) cluster.runTextCommand("series", "add", "--chain", name, "--first-height=0");
-  if (process.env.PROCESSOR_IDS) assignCores(process.env.PROCESSOR_IDS.split(","));
-  const [wallet] = wallets;
-  for (const roundTripMs of [20, 0]) {
-    const chains = await connectChains(roundTripMs);
-    const [combined, clients] = [new CombinedClient(chains, requirements), chains.map((chain) => new Client(chain))];
-    while ((await combined.getVerdict(wallet)).kind !== VerdictKind.CLEAN) await sleep(200);
-    const label = `one wallet, round trip ${roundTripMs} ms`;
-    await compareTimes(`CLI, ${label}`, chains, 31, (chain) => runVerdict(["--wallet", wallet], chain));
-    await compareTimes(`HTTP, ${label}`, chains, 101, (chain) =>
-      chain
-        ? postJson(chain, "RegistryService/GetVerdict", { wallet, policy })
-        : postJson(chains[0], "CombinedService/GetCombinedVerdict", { wallet, requirements: jsonRequirements }),
-    );
-    await compareTimes(`TypeScript, ${label}`, chains, 101, (chain, index) =>
-      chain ? clients[index].getVerdict(wallet, requirements[index].policy) : combined.getVerdict(wallet),
-    );
-    if (roundTripMs > 0) continue;
-    // The chains take equally long for a book, so only the first is read alone.
-    for (const extension of ["csv", "jsonl"]) {
-      const flags = ["--wallets", bookPath, "--force", "--output", `${bookPath}.out.${extension}`];
-      await compareTimes(`CLI, book as ${extension}`, [chains[0]], 3, (chain) => runVerdict(flags, chain));
-    }
-    await compareTimes("HTTP, book as outlines", [chains[0]], 3, (chain) =>
-      chain
-        ? postBatches(chain, "RegistryService/BatchGetVerdicts", { policy, outline: true })
-        : postBatches(chains[0], "CombinedService/BatchGetCombinedVerdicts", { requirements: jsonRequirements, outline: true }),
-    );
-    await compareTimes("TypeScript, getOutlines of a book against getVerdicts", [chains[0]], 3, (chain) =>
-      chain ? clients[0].getVerdicts(wallets, requirements[0].policy) : combined.getOutlines(wallets),
-    );
-  }
+  execFileSync("go", ["build", "-o", readerPath, "./combined-reader"], { cwd: import.meta.dirname });
+  cluster.runTextCommand("series", "add", "--first-height=0");
+  if (process.env.PROCESSORS) assignProcessors(process.env.PROCESSORS.split(" "));
+  await compareWallet(0, 301);
+  await compareWallet(20, 21);
+  await compareBook();
 });
