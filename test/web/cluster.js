@@ -38,7 +38,7 @@ export function writeLiquidations(path, wallet, liquidations) {
 }
 
 /** A process name is "source", "replica-N", "watcher-N" or "keeper-N", with N from 1. With several chains it is "CHAIN/replica-N". */
-class Cluster {
+export class Cluster {
   dataDirectory = mkdtempSync(join(tmpdir(), "bcr-web-"));
   #eventsPath = `${this.dataDirectory}.jsonl`;
   #variables = { ...baseVariables };

@@ -10,18 +10,11 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
-import { Client, CombinedClient, parseChains, parseRequirements, VerdictKind } from "@wuyan-lending/bcr";
-import {
-  oftenLiquidatedWallet,
-  onceLiquidatedWallet,
-  repositoryDirectory,
-  startCluster,
-  twiceLiquidatedWallet,
-} from "./cluster.js";
+import { CombinedClient, parseChains, parseRequirements, VerdictKind } from "@wuyan-lending/bcr";
+import { Cluster, oftenLiquidatedWallet, onceLiquidatedWallet, repositoryDirectory, twiceLiquidatedWallet } from "./cluster.js";
 
 const { CHAINS = "ethereum,base,optimism,arbitrum", WALLET_COUNT = 200_000, BOOK_REPEAT_COUNT = 3, CASES = "" } = process.env;
 const names = CHAINS.split(",");
@@ -34,7 +27,10 @@ const book = Array.from({ length: Number(WALLET_COUNT) }, (_, index) =>
 ).join("\n");
 const wallets = book.split("\n");
 const [wallet] = wallets;
-const cluster = await startCluster("--replicas=1", ...names.flatMap((name) => ["--chain", name]));
+// The test runner is not used, because its hooks slow every promise.
+const cluster = new Cluster(["--replicas=1", ...names.flatMap((name) => ["--chain", name])]);
+await cluster.waitUntilReady();
+const cleanups = [() => cluster.stop()];
 const [bookPath, chainsPath] = ["book.csv", "lender-chains.json"].map((name) => join(cluster.dataDirectory, name));
 const [bcrPath, readerPath] = ["bcr", "combined-reader"].map((name) => join(repositoryDirectory, "bin", name));
 writeFileSync(bookPath, book);
@@ -45,7 +41,7 @@ const jsonRequirements = requirements.map(({ chain, registryId }) => ({ chain, r
 /** Returns the URL of a proxy that adds roundTripMs to url. It has a thread of its own, so it does not delay the lender. */
 async function startProxy(url, roundTripMs) {
   const proxy = new Worker(new URL("delay-proxy.js", import.meta.url), { workerData: { port: new URL(url).port, roundTripMs } });
-  after(() => proxy.terminate());
+  cleanups.push(() => proxy.terminate());
   return `http://127.0.0.1:${await once(proxy, "message")}`;
 }
 
@@ -63,7 +59,7 @@ async function connectChains(roundTripMs) {
 /** Returns a function that has the Go lender read one chain, or all, and resolves to the milliseconds that it measured. */
 function startGoLender() {
   const lender = spawn(readerPath, [chainsPath, bookPath], { stdio: ["pipe", "pipe", "inherit"] });
-  after(() => lender.kill());
+  cleanups.push(() => lender.kill());
   const lines = createInterface(lender.stdout)[Symbol.asyncIterator]();
   return async (method, chain) => {
     lender.stdin.write(`${method} ${chain?.name ?? "all"}\n`);
@@ -143,7 +139,8 @@ function assignProcessors(lists) {
 
 async function compareWallet(roundTripMs, repeatCount) {
   const chains = await connectChains(roundTripMs);
-  const [combined, clients] = [new CombinedClient(chains, requirements), chains.map((chain) => new Client(chain))];
+  const combined = new CombinedClient(chains, requirements);
+  const singles = requirements.map((required) => new CombinedClient(chains, [required]));
   while ((await combined.getVerdict(wallet)).kind !== VerdictKind.CLEAN) await sleep(200);
   const [label, readInGo] = [`wallet at ${roundTripMs} ms`, startGoLender()];
   await compareTimes(`CLI, ${label}`, chains, 11, (chain) => runVerdict("--wallet", wallet, ...selectChain(chain)));
@@ -154,7 +151,7 @@ async function compareWallet(roundTripMs, repeatCount) {
   );
   await compareTimes(`Go, ${label}`, chains, repeatCount, (chain) => readInGo("wallet", chain));
   await compareTimes(`TypeScript, ${label}`, chains, repeatCount, async (chain, index) =>
-    checkKinds([await (chain ? clients[index].getVerdict(wallet, requirements[index].policy) : combined.getVerdict(wallet))]),
+    checkKinds([await (chain ? singles[index] : combined).getVerdict(wallet)]),
   );
 }
 
@@ -176,11 +173,13 @@ async function compareBook() {
   await compareReads("TypeScript, book", async (chain) => checkKinds(await (chain ? first : combined).getOutlines(wallets)));
 }
 
-test("combined verdicts", async () => {
+try {
   execFileSync("go", ["build", "-o", readerPath, "./combined-reader"], { cwd: import.meta.dirname });
   cluster.runTextCommand("series", "add", "--first-height=0");
   if (process.env.PROCESSORS) assignProcessors(process.env.PROCESSORS.split(" "));
   await compareWallet(0, 301);
   await compareWallet(20, 21);
   await compareBook();
-});
+} finally {
+  await Promise.all(cleanups.map((runCleanup) => runCleanup()));
+}
