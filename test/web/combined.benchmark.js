@@ -95,12 +95,16 @@ async function postJson({ replicaUrls }, method, request) {
   checkKinds(outlineIndexes?.map((index) => outlines[index]) ?? [verdict], "VERDICT_KIND_CLEAN", "VERDICT_KIND_EVENTS_FOUND");
 }
 
-async function postBatches(chain, method, request) {
+/** The batches go to each of chains in turn. */
+async function postBatches(chains, method, request) {
   let offset = 0;
   const sendBatches = async () => {
     while (offset < wallets.length) {
       offset += 2000;
-      await postJson(chain, method, { ...request, wallets: wallets.slice(offset - 2000, offset) });
+      await postJson(chains[(offset / 2000) % chains.length], method, {
+        ...request,
+        wallets: wallets.slice(offset - 2000, offset),
+      });
     }
   };
   await Promise.all(Array.from({ length: 8 }, sendBatches));
@@ -162,11 +166,12 @@ async function compareBook() {
   await compareReads("CLI, book, CSV", (chain) => writeBook("csv", chain ? pinChain(chain) : []));
   await compareReads("CLI, book, JSON Lines", (chain) => writeBook("jsonl", chain ? pinChain(chain) : []));
   await compareReads("CLI, book, CSV against --chain", (chain) => writeBook("csv", selectChain(chain)));
-  await compareReads("HTTP, book", (chain) =>
+  const postBook = (servers) => (chain) =>
     chain
-      ? postBatches(chain, "RegistryService/BatchGetVerdicts", { policy, outline: true })
-      : postBatches(chains[0], "CombinedService/BatchGetCombinedVerdicts", { requirements: jsonRequirements, outline: true }),
-  );
+      ? postBatches([chain], "RegistryService/BatchGetVerdicts", { policy, outline: true })
+      : postBatches(servers, "CombinedService/BatchGetCombinedVerdicts", { requirements: jsonRequirements, outline: true });
+  await compareReads("HTTP, book, one replica", postBook([chains[0]]));
+  await compareReads("HTTP, book, all replicas", postBook(chains));
   await compareReads("Go, book", (chain) => readInGo("outlines", chain));
   await compareReads("Go, book with coverage", (chain) => readInGo("verdicts", chain));
   const [combined, first] = [requirements, requirements.slice(0, 1)].map((required) => new CombinedClient(chains, required));
