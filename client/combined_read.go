@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
-	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/encoding/hexfield"
 	"github.com/wuyan-lending/bcr/internal/encoding/verdictrank"
 	"github.com/wuyan-lending/bcr/policy"
@@ -26,9 +25,11 @@ const maxReadRounds = 3
 type partResponse struct {
 	commitIndex uint64
 	// Either verdicts or summaries is set.
-	verdicts    []*bcrv1.Verdict
-	summaries   []*bcrv1.Summary
-	certificate *bcrv1.Certificate
+	verdicts  []*bcrv1.Verdict
+	summaries []*bcrv1.Summary
+	// outlineIndexes, unless nil, has each wallet's index in verdicts. Otherwise that is the wallet's own index.
+	outlineIndexes []uint32
+	certificate    *bcrv1.Certificate
 }
 
 // partResult is the latest response of a chain. If failure is set, only its EVENTS_FOUND verdicts count.
@@ -73,29 +74,38 @@ func (c *Combined) GetOutlines(ctx context.Context, wallets []string) (outlines 
 	results, err := c.readValidParts(ctx, len(wallets), func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
 		request := &bcrv1.BatchGetVerdictsRequest{PackedWallets: packed, Policy: lenderPolicy, Outline: true}
 		response, err := c.readers[chainIndex].connection.client.BatchGetVerdicts(ctx, request)
-		part := partResponse{commitIndex: response.GetCommitIndex(), verdicts: make([]*bcrv1.Verdict, len(response.GetOutlineIndexes()))}
-		for i := 0; err == nil && i < len(part.verdicts); i++ {
-			part.verdicts[i] = response.GetOutlines()[response.GetOutlineIndexes()[i]]
-		}
-		return part, err
+		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: response.GetOutlines(), outlineIndexes: response.GetOutlineIndexes()}, err
 	}, 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	indexes, indexesByParts := make([]uint32, len(wallets)), map[[genesis.MaxChainCount]*bcrv1.Verdict]uint32{}
-	for walletIndex := range wallets {
-		var key [genesis.MaxChainCount]*bcrv1.Verdict
-		for chainIndex := range results {
-			key[chainIndex] = results[chainIndex].getVerdict(walletIndex)
+	indexes = make([]uint32, len(wallets))
+	for chainIndex := range results {
+		refineClasses(indexes, results[chainIndex].outlineIndexes)
+	}
+	for walletIndex, index := range indexes {
+		if int(index) == len(outlines) {
+			outlines = append(outlines, c.combineWallet("", walletIndex, results))
 		}
-		index, isKnown := indexesByParts[key]
-		if !isKnown {
-			index, outlines = uint32(len(outlines)), append(outlines, c.combineWallet("", walletIndex, results))
-			indexesByParts[key] = index
-		}
-		indexes[walletIndex] = index
 	}
 	return outlines, indexes, nil
+}
+
+// refineClasses renumbers classes, in the order of their first wallets, so that two wallets share one only if they did before and
+// have the same element of outlineIndexes. That is empty for a chain without a response.
+func refineClasses(classes, outlineIndexes []uint32) {
+	classesByKey, key, class := map[[2]uint32]uint32{}, [2]uint32{}, uint32(0)
+	for i, outlineIndex := range outlineIndexes {
+		if nextKey := [2]uint32{classes[i], outlineIndex}; i == 0 || nextKey != key {
+			var isKnown bool
+			if class, isKnown = classesByKey[nextKey]; !isKnown {
+				class = uint32(len(classesByKey))
+				classesByKey[nextKey] = class
+			}
+			key = nextKey
+		}
+		classes[i] = class
+	}
 }
 
 func (c *Combined) readWallet(ctx context.Context, wallet string, read readPartFunc) (*bcrv1.CombinedVerdict, []partResult, error) {
@@ -138,9 +148,10 @@ func (c *Combined) readValidParts(ctx context.Context, walletCount int, read rea
 	}
 	for round := 0; round < maxReadRounds && len(indexes) > 0; round++ {
 		var reads sync.WaitGroup
-		for _, index := range indexes {
+		for _, index := range indexes[1:] {
 			reads.Go(func() { c.readPart(ctx, index, read, timeout, &results[index]) })
 		}
+		c.readPart(ctx, indexes[0], read, timeout, &results[indexes[0]])
 		reads.Wait()
 		if err := cmp.Or(ctx.Err(), c.findRefusal(results, walletCount)); err != nil {
 			return nil, err
@@ -236,8 +247,12 @@ func (c *Combined) findRefusal(results []partResult, walletCount int) error {
 
 // getVerdict returns nil for a part that is CHAIN_UNAVAILABLE.
 func (r *partResult) getVerdict(walletIndex int) *bcrv1.Verdict {
-	if r.failure == nil || r.verdicts != nil && isEventFound(r.verdicts[walletIndex]) {
-		return r.verdicts[walletIndex]
+	index := walletIndex
+	if r.outlineIndexes != nil {
+		index = int(r.outlineIndexes[walletIndex])
+	}
+	if r.failure == nil || r.verdicts != nil && isEventFound(r.verdicts[index]) {
+		return r.verdicts[index]
 	}
 	return nil
 }
