@@ -1,36 +1,57 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
-import { RegistryError, requireField } from "./errors.js";
+import { exceedsLimit, requireField } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
 import { createBatchOpener, type FollowOptions, followVerdicts } from "./follow.js";
 import { routeThroughGateways } from "./gateways.js";
 import { type Certificate, CertificateService } from "./generated/bcr/v1/certificate_pb.js";
 import type { SealedClaim } from "./generated/bcr/v1/decisions_pb.js";
-import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import { type ListClaimsRequestSchema, RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import type { Summary } from "./generated/bcr/v1/summary_pb.js";
 import type { Policy, Verdict } from "./generated/bcr/v1/verdict_pb.js";
 import { applyLocalClock, getBuiltinPolicy, getPolicyDate } from "./policy.js";
 
 /** Keeps a response of the largest verdicts within a replica's limit. */
-export const verdictBatchSize = 2000;
+const verdictBatchSize = 2000;
+const maxBatchesInFlight = 4;
+/** The wallets in flight can grow fourfold after such a batch, which then stays well within the attempt timeout. */
+const quickBatchMs = 250;
 
-/** Concatenates the results of readBatch for consecutive parts of wallets. It halves a batch that exceeds a replica's limit. */
+/**
+ * Concatenates the results of readBatch for consecutive parts of wallets. While batches are quick, it overlaps more of them and
+ * enlarges them to maxBatchSize. On a slow link they would time out together.
+ */
 export async function readInBatches<Result>(
   wallets: readonly string[],
   readBatch: (batch: string[]) => Promise<Result[]>,
-  batchSize = verdictBatchSize,
+  maxBatchSize = verdictBatchSize,
 ): Promise<Result[]> {
-  const results: Result[] = [];
-  for (let offset = 0; offset < wallets.length; offset += batchSize) {
-    const batch = wallets.slice(offset, offset + batchSize);
-    const readHalves = (error: unknown) => {
-      if (!(error instanceof RegistryError) || error.reason !== Reason.LIMIT_EXCEEDED || batch.length < 2) throw error;
-      return readInBatches(batch, readBatch, Math.ceil(batch.length / 2));
-    };
-    results.push(...(await readBatch(batch).catch(readHalves)));
+  const [results, inFlight] = [new Array<Result>(wallets.length), new Set<Promise<void>>()];
+  let scale = 1;
+  for (let offset = 0; offset < wallets.length;) {
+    const [firstIndex, startTime] = [offset, performance.now()];
+    offset += Math.min(scale * verdictBatchSize, maxBatchSize);
+    const reading = readInHalves(wallets.slice(firstIndex, offset), readBatch).then((batchResults) => {
+      for (let index = 0; index < batchResults.length; index++) results[firstIndex + index] = batchResults[index];
+      scale = performance.now() - startTime < quickBatchMs ? Math.min(scale + 1, maxBatchesInFlight + 1) : Math.ceil(scale / 2);
+      inFlight.delete(reading);
+    });
+    inFlight.add(reading);
+    while (inFlight.size >= Math.min(scale, maxBatchesInFlight)) await Promise.race(inFlight);
   }
+  await Promise.all(inFlight);
   return results;
+}
+
+/** Halves a batch that exceeds a replica's limit. */
+async function readInHalves<Result>(batch: string[], readBatch: (batch: string[]) => Promise<Result[]>): Promise<Result[]> {
+  try {
+    return await readBatch(batch);
+  } catch (error) {
+    if (!exceedsLimit(error) || batch.length < 2) throw error;
+    const firstHalf = await readInHalves(batch.slice(0, batch.length >> 1), readBatch);
+    return firstHalf.concat(await readInHalves(batch.slice(batch.length >> 1), readBatch));
+  }
 }
 
 export interface ClientOptions extends FailoverOptions {

@@ -1,9 +1,9 @@
 import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { type CallOptions, createClient, type Client as ServiceClient } from "@connectrpc/connect";
-import { readInBatches, verdictBatchSize } from "./client.js";
+import { readInBatches } from "./client.js";
 import { mergeChainStreams } from "./combined-follow.js";
 import { combineParts, createUnavailablePart, getMaxLagMs, partTimeoutMs, type RequiredChain } from "./combined-rule.js";
-import { RegistryError, requireField } from "./errors.js";
+import { exceedsLimit, RegistryError, requireField } from "./errors.js";
 import { type FailoverOptions, FailoverTransport } from "./failover.js";
 import { createBatchOpener, type FollowOptions, followVerdicts } from "./follow.js";
 import {
@@ -18,12 +18,14 @@ import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import { type CombinedSummary, type Summary, SummaryPartSchema } from "./generated/bcr/v1/summary_pb.js";
 import { type CombinedVerdict, type Verdict, VerdictKind, type VerdictPart } from "./generated/bcr/v1/verdict_pb.js";
 import { type Chain, findChain } from "./genesis.js";
-import { applyLocalClock } from "./policy.js";
+import { packWallets, refineClasses } from "./outlines.js";
+import { applyLocalClock, compactPolicy } from "./policy.js";
 import { checkVerdictBatch } from "./response-check.js";
 import { combineSummaryParts } from "./summary.js";
 
 /** Bounds the reads of a chain for one combined verdict. */
 const maxReadRounds = 3;
+const maxBatchWalletCount = 10_000;
 
 /** Parses the output of `bcr policy requirements`. */
 export function parseRequirements(json: JsonValue): RequiredChain[] {
@@ -45,9 +47,12 @@ interface PartResponse {
   /** Empty if there are summaries. */
   verdicts: Verdict[];
   summaries?: Summary[];
+  /** If set, it has the index of each wallet in verdicts. */
   outlineIndexes?: number[];
   certificate?: Certificate;
 }
+
+type PartReader = (reader: ChainReader, chainIndex: number) => Promise<PartResponse>;
 
 /** The latest response of a chain. With a failure, only its EVENTS_FOUND verdicts count. */
 interface PartResult {
@@ -80,7 +85,7 @@ export class CombinedClient {
       const { registryId, chainId, replicaUrls } = findChain(chains, required);
       const transport = new FailoverTransport("replica", replicaUrls, { ...options, registryId });
       const [registry, certificates] = [createClient(RegistryService, transport), createClient(CertificateService, transport)];
-      return { ...required, registryId, chainId, transport, registry, certificates };
+      return { ...required, policy: compactPolicy(required.policy), registryId, chainId, transport, registry, certificates };
     });
   }
 
@@ -96,34 +101,39 @@ export class CombinedClient {
 
   /** getVerdict for any number of wallets, in their order. A chain that fails a batch is unavailable for the later ones. */
   getVerdicts(wallets: readonly string[], options?: CallOptions): Promise<CombinedVerdict[]> {
-    return this.#readBook(wallets, false, options);
+    const outages: (Error | undefined)[] = [];
+    return readInBatches(wallets, async (batch) => {
+      const results = await this.#readBatch(batch, false, outages, options);
+      return batch.map((wallet, index) => this.#combineResults(results, wallet, index));
+    });
   }
 
   /** getVerdicts without any wallet, coverage and finalHeight. Wallets with the same result share one object, so it is much faster. */
   getOutlines(wallets: readonly string[], options?: CallOptions): Promise<CombinedVerdict[]> {
-    return this.#readBook(wallets, true, options);
+    const outages: (Error | undefined)[] = [];
+    const readOutlines = async (batch: string[]) => {
+      const results = await this.#readBatch(batch, true, outages, options);
+      const [classes, outlines] = [new Uint32Array(batch.length), [] as CombinedVerdict[]];
+      for (const { response } of results) refineClasses(classes, response?.outlineIndexes ?? []);
+      return batch.map((_, index) => (outlines[classes[index]] ??= this.#combineResults(results, "", index)));
+    };
+    return readInBatches(wallets, readOutlines, maxBatchWalletCount);
   }
 
-  async #readBook(wallets: readonly string[], outline: boolean, options?: CallOptions): Promise<CombinedVerdict[]> {
-    const verdicts: CombinedVerdict[] = [];
-    let results: PartResult[] = [];
-    for (let offset = 0; offset < wallets.length; offset += verdictBatchSize) {
-      const [batch, earlierResults] = [wallets.slice(offset, offset + verdictBatchSize), results];
-      results = await this.#readParts(batch, options, async ({ registry, policy }, chainIndex) => {
-        const failure = earlierResults[chainIndex]?.failure;
-        if (failure instanceof RegistryError && failure.retryable) throw failure;
-        const response = await registry.batchGetVerdicts({ wallets: batch, policy: applyLocalClock(policy), outline }, options);
-        return outline ? { ...response, verdicts: response.outlineIndexes.map((index) => response.outlines[index]) } : response;
-      });
-      const outlines = new Map<string, CombinedVerdict>();
-      for (const [index, wallet] of batch.entries()) {
-        const key = outline ? results.map(({ response }) => response?.outlineIndexes?.[index]).join() : wallet;
-        const verdict = outlines.get(key) ?? this.#combineResults(results, outline ? "" : wallet, index);
-        if (outline) outlines.set(key, verdict);
-        verdicts.push(verdict);
-      }
+  /** outages has, by chain, the retryable failure of an earlier batch of the book. It records those of this batch. */
+  async #readBatch(batch: string[], outline: boolean, outages: (Error | undefined)[], options?: CallOptions) {
+    const packed = packWallets(batch);
+    const walletFields = outline ? packed : { wallets: batch };
+    const results = await this.#readValidParts(batch, options, async ({ registry, policy }, chainIndex) => {
+      if (outages[chainIndex]) throw outages[chainIndex];
+      const response = await registry.batchGetVerdicts({ ...walletFields, policy: applyLocalClock(policy), outline }, options);
+      const { commitIndex, verdicts, outlines, outlineIndexes } = response;
+      return outline ? { commitIndex, verdicts: outlines, outlineIndexes } : { commitIndex, verdicts };
+    });
+    for (const [chainIndex, { failure }] of results.entries()) {
+      if (failure instanceof RegistryError && failure.retryable) outages[chainIndex] = failure;
     }
-    return verdicts;
+    return results;
   }
 
   /** Has each chain sign its part. Pass the certificate to verifyCombinedCertificate. It is absent if a part is CHAIN_UNAVAILABLE. */
@@ -195,14 +205,13 @@ export class CombinedClient {
     return { ...options, timeoutMs: options?.timeoutMs || this.#retryTimeoutMs || partTimeoutMs };
   }
 
+  #readParts(wallets: string[], options: CallOptions | undefined, read: PartReader): Promise<PartResult[]> {
+    packWallets(wallets); // It validates them.
+    return this.#readValidParts(wallets, options, read);
+  }
+
   /** Reads all chains concurrently, and then again each whose response has become older than its max_lag meanwhile. */
-  async #readParts(
-    wallets: string[],
-    options: CallOptions | undefined,
-    read: (reader: ChainReader, chainIndex: number) => Promise<PartResponse>,
-  ): Promise<PartResult[]> {
-    const invalidWallet = wallets.find((wallet) => !/^0x[0-9a-f]{40}$/i.test(wallet));
-    if (invalidWallet !== undefined) throw new RegistryError(Reason.INVALID_ARGUMENT, "a wallet is not 0x and 40 hex digits");
+  async #readValidParts(wallets: string[], options: CallOptions | undefined, read: PartReader): Promise<PartResult[]> {
     const results: PartResult[] = this.#readers.map(() => ({}));
     const readPart = async (chainIndex: number) => {
       const reader = this.#readers[chainIndex];
@@ -225,6 +234,8 @@ export class CombinedClient {
     for (let round = 0; round < maxReadRounds && chainIndexes.length > 0; round++) {
       await Promise.all(chainIndexes.map(readPart));
       options?.signal?.throwIfAborted();
+      const oversized = results.find(({ failure }) => exceedsLimit(failure));
+      if (oversized && wallets.length > 1) throw oversized.failure;
       if (results.every(isRefused)) throw results[0].failure;
       chainIndexes = [...results.keys()].filter((chainIndex) => isExpired(results[chainIndex]));
     }
@@ -239,7 +250,7 @@ export class CombinedClient {
     const address = wallet.toLowerCase();
     const parts = results.map(({ response, failure }, chainIndex): VerdictPart => {
       const reader = this.#readers[chainIndex];
-      const verdict = response?.verdicts[walletIndex];
+      const verdict = response?.verdicts[response.outlineIndexes?.[walletIndex] ?? walletIndex];
       if (failure && verdict?.kind !== VerdictKind.EVENTS_FOUND)
         return createUnavailablePart(reader, failure, address, reader.chainId);
       const { chain, registryId } = reader;

@@ -77,3 +77,7 @@ export function requireField<Value>(value: Value | undefined, name: string): Val
   if (value === undefined) throw new RegistryError(Reason.INTERNAL, `the response has no ${name}`);
   return value;
 }
+
+export function exceedsLimit(error: unknown): boolean {
+  return error instanceof RegistryError && error.reason === Reason.LIMIT_EXCEEDED;
+}

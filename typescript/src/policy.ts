@@ -1,9 +1,9 @@
-import { fromJson, type JsonValue } from "@bufbuild/protobuf";
+import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { concat, getAddress, type Hex, hexToBytes, isHash, numberToHex, sha256 } from "viem";
 import { RegistryError } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
 import type { GetRegistryResponse } from "./generated/bcr/v1/registry_pb.js";
-import type { Clause, Filter } from "./generated/bcr/v1/types_pb.js";
+import { type Clause, type Filter, FilterSchema } from "./generated/bcr/v1/types_pb.js";
 import { type Policy, PolicySchema } from "./generated/bcr/v1/verdict_pb.js";
 import { catalog } from "./generated/catalog.js";
 
@@ -61,6 +61,12 @@ export function getPolicyDate({ policyDate }: GetRegistryResponse): string {
 /** Returns policy with the local clock, unless it has a nowTimestamp. */
 export function applyLocalClock(policy: Policy): Policy {
   return { ...policy, nowTimestamp: policy.nowTimestamp || getUnixTime() };
+}
+
+/** Returns a policy with the same verdicts that is quicker to send: its filter is encoded, and it has no description. */
+export function compactPolicy(policy: Policy): Policy {
+  const filter = policy.filter && create(FilterSchema, { encoded: encodeFilter(policy.filter) });
+  return { ...policy, filter, description: "", exclusions: [] };
 }
 
 export function getUnixTime(): bigint {

@@ -7,6 +7,7 @@ import {
   MergeBooksResponseSchema,
 } from "./generated/bcr/v1/certificate_pb.js";
 import {
+  type BatchGetVerdictsRequest,
   BatchGetVerdictsResponseSchema,
   GetBlockTimesResponseSchema,
   GetClaimResponseSchema,
@@ -18,12 +19,18 @@ import {
   ListVerdictClaimsResponseSchema,
   PlanClaimsResponseSchema,
 } from "./generated/bcr/v1/registry_pb.js";
+import { addressLength } from "./outlines.js";
 
 /** Throws if the message response is incomplete, or does not match the message request. */
 export function checkResponse(request: object, response: unknown): void {
-  const { wallets = [], heights = [], outline } = request as { wallets?: string[]; heights?: bigint[]; outline?: boolean };
+  const {
+    wallets = [],
+    packedWallets = [],
+    heights = [],
+    outline,
+  } = request as Partial<BatchGetVerdictsRequest> & { heights?: bigint[] };
   if (isMessage(response, BatchGetVerdictsResponseSchema) && outline) {
-    checkBatchSize("outlineIndexes", response.outlineIndexes.length, wallets.length);
+    checkBatchSize("outlineIndexes", response.outlineIndexes.length, wallets.length + packedWallets.length / addressLength);
     for (const index of response.outlineIndexes) checkPresence("outline", response.outlines[index]);
   } else if (isMessage(response, BatchGetVerdictsResponseSchema)) {
     checkVerdictBatch(wallets, response.verdicts);
