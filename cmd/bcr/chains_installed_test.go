@@ -20,6 +20,7 @@ const bothChainsAreClean = `== ethereum ==.*CLEAN is available.*== base ==.*CLEA
 var chainVariables = []string{"BCR_GENESIS=cluster/chains.json", "BCR_TOKEN_FILE=cluster/operator.token", "BCR_KEY=cluster/funded.key"}
 
 func TestSecondEVMChainIsAddedToARunningDeployment(t *testing.T) {
+	t.Parallel()
 	hosts := newInstalledHosts(t, 3)
 	cleanWallet, baseBorrower := common.HexToAddress("0x1111111111111111111111111111111111111111"), common.Address{0xba}
 	for name, config := range map[string]gethtest.Config{
@@ -47,6 +48,7 @@ func TestSecondEVMChainIsAddedToARunningDeployment(t *testing.T) {
 }
 
 func TestInstalledChainsSurviveRotationRestoreAndAChangeOfHosts(t *testing.T) {
+	t.Parallel()
 	hosts := newInstalledHosts(t, 4)
 	initial, added := hosts.names[:3], hosts.names[3]
 	hosts.runCommand("init --dir cluster --hosts %s --simulated --blocks 300 --min-window 1s --chain ethereum --chain base", strings.Join(initial, ","))

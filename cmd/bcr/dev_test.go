@@ -74,6 +74,7 @@ func countProcesses(text string) (count int) {
 }
 
 func TestDevSuggestsWorkingCommandsAndKeepsItsData(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	dev, suggestions := startDev(t, directory)
 	require.Contains(t, runShell(t, suggestions), "CLEAN")
@@ -123,6 +124,7 @@ func TestDevAddsKeepersSignersAndAChainIDToAnOlderDirectory(t *testing.T) {
 }
 
 func TestKilledDevLeavesNoProcess(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux signals a child when its parent dies")
 	}
@@ -134,6 +136,7 @@ func TestKilledDevLeavesNoProcess(t *testing.T) {
 	require.Eventually(t, func() bool { return countProcesses(directory) == 0 }, 20*time.Second, 50*time.Millisecond)
 }
 
+// It is not parallel, because its index needs all processors to be built within devIndexTimeout on a busy machine.
 func TestDevIsReadyOnlyOnceItsSourceHasAnIndex(t *testing.T) {
 	layout, arguments := provision.Layout(t.TempDir()), []string{"--keepers=0", "--source-arg=--blocks=30000"}
 	dev, _ := startDev(t, string(layout), arguments...)
@@ -149,6 +152,7 @@ func TestDevIsReadyOnlyOnceItsSourceHasAnIndex(t *testing.T) {
 }
 
 func TestDevThatIsInterruptedDuringTheIndexWaitDoesNotReportReadiness(t *testing.T) {
+	t.Parallel()
 	layout := provision.Layout(t.TempDir())
 	first, _ := startDev(t, string(layout), "--keepers=0", "--source-dir="+layout.SourceDirectory()) // It selects one source with the keys.
 	require.NoError(t, first.Process.Signal(os.Interrupt))
@@ -198,6 +202,7 @@ func TestDevRefusesABasePortThatItCannotUse(t *testing.T) {
 }
 
 func TestDevRunsSeveralChainsAndAddsOneToAnExistingCluster(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	for _, arguments := range [][]string{nil, {"--chain=base"}, nil} {
 		dev, suggestions := startDev(t, directory, append(arguments, "--sweep-threshold=1")...)

@@ -18,6 +18,7 @@ var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 // The shell blocks of each page run as one script, in which every command must succeed.
 func TestDocumentedExamples(t *testing.T) {
+	t.Parallel()
 	skipWithoutShellTools(t)
 	cluster := devnettest.Start(t, devnet.Config{SourceArgs: []string{"--blocks=3000"}, KeeperCount: 1})
 	require.NoError(t, cluster.WaitForSeries(t.Context()))
@@ -35,6 +36,7 @@ func TestDocumentedExamples(t *testing.T) {
 }
 
 func TestDocumentedExamplesOfSeveralChains(t *testing.T) {
+	t.Parallel()
 	skipWithoutShellTools(t)
 	deployment := devnettest.StartChains(t, devnet.Config{ReplicaCount: 1, SourceArgs: []string{"--blocks=200"}, KeeperCount: 1}, "ethereum", "base")
 	variables := []string{"BCR_GENESIS=" + deployment.Path, "BCR_TOKEN_FILE=" + deployment.Clusters[0].Layout.OperatorTokenPath()}

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,8 +20,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
 	"github.com/wuyan-lending/bcr/internal/testkit/devnettest"
-	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
-	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -187,31 +183,6 @@ func TestRegistryOfThePreviousReleaseKeepsItsPoliciesUntilTheUpgrade(t *testing.
 	cluster.checkBuiltinUpgrade()
 	output, err = cluster.tryCommand(previousBinary, "verdict --wallet "+cluster.wallet)
 	require.NoError(t, err, output)
-}
-
-func TestFollowerReportsOnlyTheWalletThatTheUpgradeListed(t *testing.T) {
-	t.Parallel()
-	previous, previousErr := policy.GetBuiltin(previousVersion)
-	newest, newestErr := policy.GetBuiltin(newestVersion)
-	require.NoError(t, cmp.Or(previousErr, newestErr))
-	f := startFollowedBook(t, devnet.Config{
-		ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1,
-		Series: []claim.SeriesDefinition{{Name: "book", Filter: previous.Filter, Bond: 5000, WindowMs: 1000, FirstHeight: new(uint64)}},
-	}, 10)
-	terms := newest.Filter.Terms()
-	event := ledgertest.NewEvent(terms[slices.IndexFunc(terms, func(term claim.Term) bool { return !slices.Contains(previous.Filter.Terms(), term) })], registrytest.DeriveWallet(0))
-	_, err := f.AddEvents(t.Context(), simulated.ExtraEvent{Contract: event.Contract, Topics: event.Topics, Data: event.DataPrefix})
-	require.NoError(t, err)
-	cluster := wrapCluster(t, f.Cluster)
-	f.waitForVerdict(0, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
-	f.startCommand()
-	f.waitForRows("CLEAN", 10)
-
-	require.Regexp(t, `\n1,0x\w+,CLEAN,EVENTS_FOUND,EVENT_PROVEN\n1 of 10 rows`, cluster.runCommand("policy upgrade --wallets %s/book.csv", f.directory))
-	f.waitForRows("EVENTS_FOUND", 1)
-	output, err := os.ReadFile(filepath.Join(f.directory, "changes.csv"))
-	require.NoError(t, err)
-	require.Equal(t, 1+10+1, strings.Count(string(output), "\n"), "expected the header, the first verdicts and the event, got %s", output)
 }
 
 func TestPolicyFileGainsContractsWithoutNewClaims(t *testing.T) {

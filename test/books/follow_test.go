@@ -1,9 +1,13 @@
-package main
+// These tests run `bcr verdict --wallets` on large books and under load. They take minutes, so they have a package, and with it a
+// timeout, of their own.
+package books_test
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,6 +34,8 @@ import (
 )
 
 const followTimeout = 2 * time.Minute
+
+var bookWalletCount = flag.Int("book-wallets", 2_000_000, "wallets of a benchmark's book")
 
 // followedBook is `bcr verdict --follow` on a cluster whose series covers every wallet from height 0.
 type followedBook struct {
@@ -82,6 +88,15 @@ func (f *followedBook) startCommand(extraArgs ...string) {
 	}
 	f.command.Dir, f.command.Env, f.command.Stderr = f.directory, devnettest.ListClientVariables(f.Cluster), &f.stderr
 	require.NoError(f.t, f.command.Start())
+}
+
+// runCommand runs bcr as the operator, and requires the exit code 0.
+func (f *followedBook) runCommand(args ...string) string {
+	command := exec.CommandContext(f.t.Context(), devnettest.BuildBinary(f.t), args...)
+	command.Dir, command.Env = f.directory, append(devnettest.ListClientVariables(f.Cluster), "BCR_TOKEN_FILE="+f.Layout.OperatorTokenPath())
+	output, err := command.CombinedOutput()
+	require.NoError(f.t, err, "%s", output)
+	return string(output)
 }
 
 // waitForRows reads the output until walletCount wallets have verdict.
@@ -202,6 +217,31 @@ func TestFollowReportsANewLoanOfALiquidatedWallet(t *testing.T) {
 	require.Regexp(t, `^time,.*\n.*,EVENTS_FOUND,.*first-loan\r?\n.*,EVENTS_FOUND,.*second-loan\r?\n$`, string(output))
 }
 
+func TestFollowerReportsOnlyTheWalletThatTheUpgradeListed(t *testing.T) {
+	t.Parallel()
+	previous, previousErr := policy.GetBuiltin(policy.NeverLiquidated + "@" + policy.DateV030)
+	newest, newestErr := policy.GetBuiltin(policy.NeverLiquidated + "@" + policy.NewestDate)
+	require.NoError(t, cmp.Or(previousErr, newestErr))
+	f := startFollowedBook(t, devnet.Config{
+		ReplicaCount: 3, WatcherCount: 1, DesignatedCount: 1, SweepThreshold: 1,
+		Series: []claim.SeriesDefinition{{Name: "book", Filter: previous.Filter, Bond: 5000, WindowMs: 1000, FirstHeight: new(uint64)}},
+	}, 10)
+	terms := newest.Filter.Terms()
+	event := ledgertest.NewEvent(terms[slices.IndexFunc(terms, func(term claim.Term) bool { return !slices.Contains(previous.Filter.Terms(), term) })], registrytest.DeriveWallet(0))
+	_, err := f.AddEvents(t.Context(), simulated.ExtraEvent{Contract: event.Contract, Topics: event.Topics, Data: event.DataPrefix})
+	require.NoError(t, err)
+	require.NoError(t, f.WaitForSeries(t.Context()))
+	f.waitForVerdict(0, bcrv1.VerdictKind_VERDICT_KIND_CLEAN)
+	f.startCommand()
+	f.waitForRows("CLEAN", 10)
+
+	require.Regexp(t, `\n1,0x\w+,CLEAN,EVENTS_FOUND,EVENT_PROVEN\n1 of 10 rows`, f.runCommand("policy", "upgrade", "--wallets", "book.csv"))
+	f.waitForRows("EVENTS_FOUND", 1)
+	output, err := os.ReadFile(filepath.Join(f.directory, "changes.csv"))
+	require.NoError(t, err)
+	require.Equal(t, 1+10+1, strings.Count(string(output), "\n"), "expected the header, the first verdicts and the event, got %s", output)
+}
+
 // largeBlocks describes a run of followLargeBlocks.
 type largeBlocks struct {
 	daemons       devnet.Config
@@ -273,8 +313,7 @@ func followLargeBlocks(t testing.TB, run largeBlocks) time.Duration {
 	require.InDelta(t, eventCount+1, rowCounts["CLEAN "], float64(behindCount), "CLEAN repeats only after STREAM_BEHIND")
 	require.Equal(t, eventCount, f.eventRowCount)
 	require.Equal(t, "CLEAN", f.verdicts[eventCount+1])
-	report, err := runBinary(t.Context(), devnettest.BuildBinary(t), devnettest.ListClientVariables(f.Cluster), "audit")
-	require.NoError(t, err, report)
+	f.runCommand("audit")
 	return duration
 }
 

@@ -81,7 +81,7 @@ func liquidateOnChain(t *testing.T, cluster *devnet.Cluster, wallet common.Addre
 // standard output matches.
 func waitForPattern(script *testscript.TestScript, _ bool, args []string) {
 	pattern, content := regexp.MustCompile("(?m)"+args[0]), []byte(nil)
-	for deadline := time.Now().Add(followTimeout); !pattern.Match(content); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !pattern.Match(content); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			script.Fatalf("no match for %q in:\n%s", args[0], content)
 		}
