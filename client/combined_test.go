@@ -45,6 +45,8 @@ type chainState struct {
 	latency  time.Duration
 	isSilent bool
 	refusal  error
+	// outlineCount is the number of outlines. A wallet's is its first byte modulo that, which is also its swept timestamp.
+	outlineCount int
 }
 
 // fakeChain is the only replica of a chain.
@@ -88,6 +90,12 @@ func (c *fakeChain) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGe
 	c.editState(func(*chainState) { c.readCount++; response.CommitIndex = c.readCount })
 	for _, wallet := range request.GetWallets() {
 		response.Verdicts = append(response.Verdicts, &bcrv1.Verdict{Wallet: wallet, Kind: state.kind, ChainId: state.chainID, SweptTimestamp: state.sweptTimestamp})
+	}
+	for index := range state.outlineCount {
+		response.Outlines = append(response.Outlines, &bcrv1.Verdict{Kind: state.kind, ChainId: state.chainID, SweptTimestamp: uint64(index)})
+	}
+	for wallet := range slices.Chunk(request.GetPackedWallets(), common.AddressLength) {
+		response.OutlineIndexes = append(response.OutlineIndexes, uint32(int(wallet[0])%state.outlineCount))
 	}
 	time.Sleep(state.latency)
 	return response, err
@@ -264,6 +272,35 @@ func TestBookWaitsForASilentChainOnceAndUsesItAgainAfterItsReturn(t *testing.T) 
 		d.base.editState(func(s *chainState) { s.isSilent = false })
 		time.Sleep(time.Second)
 		require.Equal(t, cleanKind, readKind())
+	})
+}
+
+func TestWalletsShareAnOutlineOnlyIfTheyDoOnEveryChain(t *testing.T) {
+	runWithChains(t, func(t *testing.T, d *fakeDeployment) {
+		d.ethereum.editState(func(s *chainState) { s.kind, s.outlineCount = eventsKind, 4 })
+		d.base.editState(func(s *chainState) { s.outlineCount = 6 })
+		var wallets []string
+		for i := range 200 {
+			wallets = append(wallets, common.Address{byte(201 - i/2)}.Hex())
+		}
+		combined := d.newCombined(t, 0)
+		outlines, indexes, err := combined.GetOutlines(t.Context(), wallets)
+		require.NoError(t, err)
+		require.Len(t, outlines, 12)
+		for i, index := range indexes {
+			parts, firstByte := outlines[index].GetParts(), uint64(201-i/2)
+			require.Equal(t, []uint64{firstByte % 4, firstByte % 6}, []uint64{parts[0].GetVerdict().GetSweptTimestamp(), parts[1].GetVerdict().GetSweptTimestamp()})
+		}
+
+		d.base.editState(func(s *chainState) { s.isSilent = true })
+		outlines, indexes, err = combined.GetOutlines(t.Context(), wallets)
+		require.NoError(t, err)
+		require.Len(t, outlines, 4)
+		for i, index := range indexes {
+			parts := outlines[index].GetParts()
+			require.Equal(t, uint64(201-i/2)%4, parts[0].GetVerdict().GetSweptTimestamp())
+			require.Equal(t, bcrv1.VerdictReason_VERDICT_REASON_CHAIN_UNAVAILABLE, parts[1].GetVerdict().GetReason())
+		}
 	})
 }
 

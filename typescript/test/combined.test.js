@@ -8,6 +8,7 @@ import {
   BatchGetVerdictsResponseSchema,
   CertificateRequirementsSchema,
   CombinedClient,
+  ErrorDetailSchema,
   GetVerdictResponseSchema,
   PolicySchema,
   parseCombinedCertificate,
@@ -99,6 +100,67 @@ test("a book waits for a silent chain only once", async (context) => {
   const verdicts = await createClient(context, { ethereum, base: withholdResponse }).getVerdicts(Array(6000).fill(wallet));
   assert.ok(verdicts.length === 6000 && verdicts.every(({ reason }) => reason === VerdictReason.CHAIN_UNAVAILABLE));
   assert.ok(performance.now() < 30_000);
+});
+
+/** A registry that gives a wallet the outline of its last byte modulo outlineCount, and repeats that index as the swept timestamp. */
+function createOutlineRegistry(chainId, outlineCount, maxWalletCount = 10_000) {
+  return ({ body }) => {
+    const { wallets, packedWallets } = fromBinary(BatchGetVerdictsRequestSchema, body);
+    const lastBytes = [
+      ...wallets.map((text) => Number(`0x${text.slice(-2)}`)),
+      ...packedWallets.filter((_, index) => index % 20 === 19),
+    ];
+    if (lastBytes.length > maxWalletCount) return sendLimitError();
+    const outlines = Array.from({ length: outlineCount }, (_, index) => ({
+      chainId,
+      kind: CLEAN,
+      sweptTimestamp: BigInt(index),
+    }));
+    return sendMessage(BatchGetVerdictsResponseSchema, {
+      outlines,
+      outlineIndexes: lastBytes.map((byte) => byte % outlineCount),
+    });
+  };
+}
+
+function sendLimitError() {
+  const value = Buffer.from(toBinary(ErrorDetailSchema, create(ErrorDetailSchema, { reason: Reason.LIMIT_EXCEEDED })));
+  const details = [{ type: ErrorDetailSchema.typeName, value: value.toString("base64") }];
+  return Response.json({ code: "resource_exhausted", message: "send fewer wallets", details }, { status: 429 });
+}
+
+for (const [name, maxWalletCount] of [
+  ["", 10_000],
+  [", also if one chain needs smaller batches", 700],
+]) {
+  test(`each wallet of a book gets its own outline of every chain${name}`, async (context) => {
+    const numbers = Array.from({ length: 30_000 }, (_, index) => index >> 1);
+    const wallets = numbers.map((number) => `0x${number.toString(16).padStart(40, "f")}`);
+    const registries = { ethereum: createOutlineRegistry(1n, 4), base: createOutlineRegistry(8453n, 6, maxWalletCount) };
+    const outlines = await createClient(context, registries).getOutlines(wallets);
+    assert.deepEqual(
+      outlines.map(({ parts }) => parts.map(({ verdict }) => verdict.sweptTimestamp).join()),
+      wallets.map((text) => [4, 6].map((count) => Number(`0x${text.slice(-2)}`) % count).join()),
+    );
+  });
+}
+
+test("outlines send an address in mixed case as text, and refuse a malformed one", async (context) => {
+  const requests = [];
+  const ethereum = (request) => {
+    requests.push(fromBinary(BatchGetVerdictsRequestSchema, request.body));
+    return createOutlineRegistry(1n, 1)(request);
+  };
+  const client = createClient(context, { ethereum, base: createOutlineRegistry(8453n, 1) });
+  const digits = "0123456789abcdef".repeat(3).slice(0, 40);
+  const mixedCase = `0x${digits.replace("a", "A")}`;
+  await client.getOutlines([`0x${digits}`, `0X${digits.toUpperCase()}`]);
+  await client.getOutlines([wallet, mixedCase]);
+  assert.equal(Buffer.from(requests[0].packedWallets).toString("hex"), digits + digits);
+  assert.deepEqual([requests[1].wallets, requests[1].packedWallets.length], [[wallet, mixedCase], 0]);
+  for (const malformed of ["", digits, `${wallet}1`, `00${digits}`, ...[..."g İ"].map((last) => wallet.slice(0, -1) + last)]) {
+    await assert.rejects(client.getOutlines([wallet, malformed]), { reason: Reason.INVALID_ARGUMENT }, malformed);
+  }
 });
 
 test("a required chain cannot be missing from the chains, or have another registry", () => {
