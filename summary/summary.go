@@ -74,6 +74,14 @@ type Bounds struct {
 	AtLeast, AtMost *uint64
 }
 
+// FormatResult names a result of Check. Without a limit nothing is met, so Met is then COMPLETE.
+func (b Bounds) FormatResult(result Result) string {
+	if result == Met && b == (Bounds{}) {
+		return "COMPLETE"
+	}
+	return result.String()
+}
+
 // Counted is a *bcrv1.Summary or a *bcrv1.CombinedSummary.
 type Counted interface {
 	GetComplete() bool

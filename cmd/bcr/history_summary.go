@@ -154,7 +154,11 @@ func (f *historyFlags) writeSummaries(command *cobra.Command, summarizer book.Su
 		return err
 	}
 	counts := results.Counts
-	fmt.Fprintf(command.ErrOrStderr(), "%d MET, %d NOT_MET, %d UNKNOWN, %d INVALID\n", counts[summary.Met], counts[summary.NotMet], counts[summary.Unknown], results.InvalidCount)
+	decided := fmt.Sprint(counts[summary.Met], " ", f.bounds.FormatResult(summary.Met))
+	if f.bounds != (summary.Bounds{}) {
+		decided += fmt.Sprintf(", %d NOT_MET", counts[summary.NotMet])
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%s, %d UNKNOWN, %d INVALID\n", decided, counts[summary.Unknown], results.InvalidCount)
 	reportFirstInvalidRow(command, entries)
 	switch {
 	case results.InvalidCount > 0:

@@ -59,7 +59,7 @@ func (s Summarizer) appendSummaryCells(cells []string, row summaryRow) []string 
 		cells = append(cells, "", formatKind(Invalid), "false", "", "", "", "", "", "", "", row.entry.Err.Error())
 	} else {
 		counted, total := row.counted, summary.ComputeTotal(row.counted.GetTallies())
-		cells = append(cells, hexfield.FormatAddress(row.entry.Wallet), s.Bounds.Check(counted).String(), strconv.FormatBool(counted.GetComplete()))
+		cells = append(cells, hexfield.FormatAddress(row.entry.Wallet), s.Bounds.FormatResult(s.Bounds.Check(counted)), strconv.FormatBool(counted.GetComplete()))
 		cells = append(appendTallyCells(cells, total), strconv.FormatUint(total.GetUncountedCount(), 10), formatNonzero(counted.GetTimestamp()),
 			counted.GetChain(), display.FormatVerdictReason(counted.GetReason()), display.FindRemedy(counted))
 	}
