@@ -22,7 +22,7 @@ import {
 import { borrow, deployLoan, startEvm } from "bcr-contracts";
 import { parseEther } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { installWallet, servePage, submitClaim } from "./borrower-page.js";
+import { clickButton, installWallet, servePage, submitClaim } from "./borrower-page.js";
 import { phoneViewport, startBrowser } from "./browser.js";
 import { onceLiquidatedWallet, startCluster, twiceLiquidatedWallet } from "./cluster.js";
 import { makeWallet, waitForSection } from "./explorer-page.js";
@@ -157,6 +157,39 @@ test("the borrower's page needs one address, shows every chain, and claims on th
   await waitForSection(page, "All chains", /All chains: CLEAN/);
   await page.locator("[name=wallet]").fill(onceLiquidatedWallet);
   await waitForSection(page, "All chains", /All chains: EVENTS FOUND.*base: CLEAN/s);
+});
+
+/** The liquidation of onceLiquidatedWallet is about 700 s old, and each chain 1,000 s. The first lookback is 173 s. */
+const lookbackDays = { afterEvent: "0.002", beforeChains: "1" };
+
+test("the explorer applies a lookback to every chain, and keeps it on another chain's page", async (context) => {
+  const page = await openWallet(context, onceLiquidatedWallet);
+  await waitForSection(page, "All chains", /^EVENTS_FOUND/);
+  await page.getByText("Your requirements", { exact: true }).click();
+  await page.getByLabel("Lookback").fill(lookbackDays.beforeChains);
+  await waitForSection(page, "All chains", /^EVENTS_FOUND.*baseUNKNOWN.*lookback.*ethereumEVENTS_FOUND/);
+  await page.getByLabel("Lookback").fill(lookbackDays.afterEvent);
+  await waitForSection(page, "All chains", /^CLEAN.*within your lookback.*baseCLEANFrom block.*ethereumCLEANFrom block/);
+  await page.getByRole("link", { name: "ethereum" }).click();
+  await waitForSection(page, "Verdict", /^On ethereum alone: CLEAN.*\(lookback /);
+});
+
+test("the borrower's page applies a lookback to every chain, and keeps its form on another chain's page", async (context) => {
+  const page = await browser.openPage(context, { viewport: phoneViewport });
+  await installWallet(page.context(), privateKeyToAccount(generatePrivateKey()));
+  await page.goto(await servePage(context, { chainsUrl: `${baseUrl}/chains.json` }));
+  await clickButton(page, "Connect wallet");
+  await page.locator("[name=wallet]").fill(onceLiquidatedWallet);
+  await waitForSection(page, "All chains", /All chains: EVENTS FOUND/);
+  await page.getByLabel("Lookback").fill(lookbackDays.afterEvent);
+  await waitForSection(page, "All chains", /All chains: CLEAN/);
+  await page.getByRole("link", { name: "ethereum" }).click();
+  await page.getByText("ethereum (this page)").waitFor();
+  await waitForSection(
+    page,
+    "Status",
+    new RegExp(`Verdict on ethereum: CLEAN.*last 2 min 53 s, wallet ${onceLiquidatedWallet}`, "s"),
+  );
 });
 
 test("a silent chain is UNKNOWN in the explorer and to a follower", async (context) => {

@@ -232,6 +232,11 @@ export class Session {
     this.onChange();
   }
 
+  /** Keeps the form for the account's next page, which may be about another chain. */
+  storeFields(): void {
+    if (this.account) localStorage.setItem(this.account.signer.address, JSON.stringify(this.fields));
+  }
+
   reviewClaims(account: Account): Promise<void> {
     return this.#runAction("Reading the wallet's history…", async () => {
       const { wallet, bond } = this.fields;
@@ -239,7 +244,7 @@ export class Session {
         throw new Error("The wallet must be 0x and 40 hex digits, with a valid checksum if it has capitals.");
       if (!bondPattern.test(bond)) throw new Error("The bond must be a whole number, such as 1000.");
       if (!lookbackPattern.test(this.fields.lookbackDays)) throw new Error("The lookback must be a number of days, such as 731.");
-      localStorage.setItem(account.signer.address, JSON.stringify(this.fields));
+      this.storeFields();
       // The plan has the window that the form displayed. If the current limits refuse it, the form then offers those.
       const request = { wallet, policy: this.policy, bond: BigInt(bond), windowMs: this.windowMs };
       const { limits, sourceUrls } = await this.client.registry.getRegistry({});

@@ -40,7 +40,8 @@ function renderContent(session: Session) {
 }
 
 /** Shows what a lender of all chains sees. Each link opens this page for a claim on that chain. */
-function renderChains({ chains, config, account, review }: Session) {
+function renderChains(session: Session) {
+  const { chains, config, account, review } = session;
   if (!chains) return nothing;
   if (review) return html`<p>This claim is about the chain <b>${config.chainName}</b>.</p>`;
   const { verdict, errorText } = chains;
@@ -53,7 +54,7 @@ function renderChains({ chains, config, account, review }: Session) {
     const label =
       name === config.chainName
         ? html`<b>${name}</b> (this page)`
-        : html`<a href="?chain=${encodeURIComponent(name)}">${name}</a>`;
+        : html`<a href="?chain=${encodeURIComponent(name)}" @click=${() => session.storeFields()}>${name}</a>`;
     const suffix = part?.reason === VerdictReason.CHAIN_UNAVAILABLE ? ", its registry gave no verdict" : "";
     return html`<li>${label}${account ? html`: ${renderKind(part?.kind)}${suffix}` : nothing}</li>`;
   });

@@ -2,7 +2,7 @@
 //
 // The browser pins each chain's name and registry when it first sees them. A later response can add a chain, but only the lender
 // removes one.
-/** @import { ChainEvent, CombinedVerdict, RequestOf } from "../messages.js" */
+/** @import { ChainEvent, CombinedVerdict, RequestOf, Verdict } from "../messages.js" */
 import { callService, fetchJson } from "./api.js";
 import { formatAmounts, nameEvent } from "./catalog.js";
 import { createBadge, createCode, createElement, createNote, createTable, formatInteger, formatTimestamp } from "./elements.js";
@@ -55,14 +55,13 @@ export function renderCombinedVerdict({ wallet, kind, chain, sweptTimestamp, par
   const rows = parts.map(({ chain: name, commitIndex, verdict }, index) => [
     createChainLink(chains[index] ?? { name }),
     createKindBadge(verdict.kind),
-    verdict.event
-      ? describeEvent(verdict.event)
-      : verdict.remedy || `Through block ${formatInteger(verdict.sweptHeight)} (${formatTimestamp(verdict.sweptTimestamp)})`,
+    verdict.event ? describeEvent(verdict.event) : verdict.remedy || describeCoverage(verdict),
     commitIndex === "0" ? "none" : formatInteger(commitIndex),
   ]);
+  const hasLookback = parts.some(({ verdict }) => verdict.lookbackHeight !== "0");
   /** @type {Record<string, string | undefined>} */
   const summaries = {
-    VERDICT_KIND_CLEAN: `The wallet is clean on all ${parts.length} chains, through ${formatTimestamp(sweptTimestamp)} or later.`,
+    VERDICT_KIND_CLEAN: `The wallet is clean on all ${parts.length} chains${hasLookback ? " within your lookback" : ""}, through ${formatTimestamp(sweptTimestamp)} or later.`,
     VERDICT_KIND_EVENTS_FOUND: `The wallet has a proven event on the chain ${chain}.`,
   };
   const summary = summaries[kind] ?? `The wallet is not known to be clean, because of the chain ${chain}.`;
@@ -86,6 +85,12 @@ export function renderCombinedVerdict({ wallet, kind, chain, sweptTimestamp, par
 /** Links to the wallet's page on the chain's own explorer. @param {Pick<Chain, "name" | "url" | "isOwn">} chain */
 function createChainLink({ name, url, isOwn }) {
   return url && !isOwn ? createElement("a", { href: `${url}/#${buildRoute({ firstHeight: "0" })}` }, name) : name;
+}
+
+/** @param {Verdict} verdict */
+function describeCoverage({ lookbackHeight, sweptHeight, sweptTimestamp }) {
+  const start = lookbackHeight === "0" ? "Through" : `From block ${formatInteger(lookbackHeight)} through`;
+  return `${start} block ${formatInteger(sweptHeight)} (${formatTimestamp(sweptTimestamp)})`;
 }
 
 /** @param {ChainEvent} event */

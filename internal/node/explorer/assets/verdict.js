@@ -110,7 +110,7 @@ export function renderCommands({ verdict, requirements }, chainName) {
     createCode(certify),
     chainName
       ? createNote(
-          `It covers every chain, each from block 0. Get chains.json from the operator, or from ${location.origin}/chains.json.`,
+          `It covers every chain, each ${lookbackMs ? "within your lookback" : "from block 0"}. Get chains.json from the operator, or from ${location.origin}/chains.json.`,
         )
       : "",
     ...(verdict.event ? [createNote("This one lists the wallet's events:"), createCode(`bcr history ${flags}`)] : []),
