@@ -13,7 +13,7 @@ type Archive struct {
 	AllowsEviction bool
 	// URLIndex is the commit index at which URL was set.
 	URLIndex CommitIndex
-	// Every pack through VerifiedPackNumber was sealed from the archive or has been read back from it.
+	// Every pack through VerifiedPackNumber was sealed from the archive or has been read back from it, or is lost.
 	VerifiedPackNumber PackNumber
 }
 
@@ -32,7 +32,15 @@ func EncodeSetArchive(url string, allowsEviction bool) []byte {
 // EncodeVerifiedPacks returns the command that records that the archive with urlIndex has every pack through number, which the replicas may then evict,
 // with the positions of its settled claims.
 func EncodeVerifiedPacks(urlIndex CommitIndex, number PackNumber) []byte {
-	verified := &registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number)}
+	return encodeVerifiedPacks(&registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number)})
+}
+
+// EncodeLostPack is EncodeVerifiedPacks, except that the pack with number has no intact copy. Its claims keep their positions.
+func EncodeLostPack(urlIndex CommitIndex, number PackNumber) []byte {
+	return encodeVerifiedPacks(&registrypb.VerifiedPacks{ArchiveIndex: uint64(urlIndex), ThroughNumber: uint64(number), IsLastLost: true})
+}
+
+func encodeVerifiedPacks(verified *registrypb.VerifiedPacks) []byte {
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_VerifiedPacks{VerifiedPacks: verified}})
 }
 
@@ -67,6 +75,11 @@ func (t *transaction) applyVerifiedPacks(verified *registrypb.VerifiedPacks) err
 	case number > t.settings.ArchivedThroughPack:
 		edited := t.editSettings()
 		edited.ArchivedThroughPack, edited.HasArchivedPack = number, true
+	}
+	if verified.GetIsLastLost() && number > 0 {
+		if err := t.keepPositions(number); err != nil {
+			return err
+		}
 	}
 	return t.allowEviction(number)
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
+	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 )
 
@@ -29,6 +30,32 @@ func (t *transaction) allowEviction(number PackNumber) error {
 	return err
 }
 
+// keepPositions exempts the claims of the pack with number from the eviction, because no body can supply their positions.
+func (t *transaction) keepPositions(number PackNumber) error {
+	packs, err := t.ListPacks(number-1, 1)
+	if err != nil {
+		return err
+	}
+	first, err := t.getRecord(packs[0].FirstSequence)
+	if err != nil {
+		return err
+	}
+	for sequence := max(packs[0].FirstSequence, t.GetEvictedThrough()+1); sequence <= t.counters.LastSequence; sequence++ {
+		record, err := t.getRecord(sequence)
+		if err != nil || record.GetSealIndex() != first.GetSealIndex() { // One entry seals all claims of a pack.
+			return err
+		}
+		positions, err := t.getClaimValue(claimlog.Positions, sequence)
+		if err != nil {
+			return err
+		}
+		if positions != nil {
+			t.putBytes(keyspace.KeptPositionsTable.MakeKey(uint64(sequence)), positions)
+		}
+	}
+	return nil
+}
+
 // stopEviction keeps the positions of the claims that have yet to settle.
 func (t *transaction) stopEviction() {
 	through := t.GetEvictedThrough()
@@ -42,10 +69,10 @@ func (v *View) FindPositions(sequence Sequence) (sealcodec.Positions, error) {
 		return v.getClaimValue(claimlog.Positions, sequence)
 	}
 	positions, err := v.database.claims.ReadEvictedPositions(&v.extents, sequence)
-	if len(positions) == 0 || err != nil {
-		return nil, v.database.RecordFailure(err)
+	if len(positions) == 0 && err == nil {
+		return v.tables.GetBytes(keyspace.KeptPositionsTable.MakeKey(uint64(sequence)))
 	}
-	return positions, nil
+	return positions, v.database.RecordFailure(err)
 }
 
 // evictionGuard counts the views of a database by their GetEvictedThrough, because each may still scan the later positions.
@@ -73,7 +100,11 @@ func (d *database) deleteEvictedPositions(durable *state) error {
 		through = min(through, evictedThrough)
 	}
 	d.evictionGuard.mutex.Unlock()
-	return d.RecordFailure(d.claims.EvictPositions(&durable.extents, through, d.config.PositionCacheBytes))
+	cacheBytes := d.config.PositionCacheBytes
+	if d.config.IsDiskLow != nil && d.config.IsDiskLow() {
+		cacheBytes = 0
+	}
+	return d.RecordFailure(d.claims.EvictPositions(&durable.extents, through, cacheBytes))
 }
 
 func (d *database) measureEvictedPositions(current *state) error {

@@ -301,3 +301,16 @@ func TestPowerLossBeforeEachWriteOfADeletionKeepsTheState(t *testing.T) {
 		require.Contains(t, hashes, hashState(t, state))
 	}
 }
+
+func TestLowDiskEmptiesTheCacheOfPositions(t *testing.T) {
+	isDiskLow := false
+	state := newLargeRegistry(t, func(config *registry.Config) {
+		config.PositionCacheBytes, config.IsDiskLow = 1<<30, func() bool { return isDiskLow }
+	})
+	settleLargeClaims(state, 40)
+	state.VerifyPacks(0)
+	for _, isDiskLow = range []bool{false, true} {
+		require.NoError(t, state.Store.Sync())
+		require.Equal(t, !isDiskLow, hasPositions(t, state, 1))
+	}
+}

@@ -71,12 +71,19 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentPacks)
 	waitForTurn := u.newBackgroundPacer()
-	for _, pack := range batch {
+	isLost := make([]bool, len(batch))
+	for index, pack := range batch {
 		reads.Go(func() error {
 			if err := waitForTurn(readCtx, int(pack.Size)); err != nil {
 				return err
 			}
-			return u.checkPack(readCtx, bucket, pack)
+			err := u.checkPack(readCtx, bucket, pack)
+			// The command lets the replicas delete the pack, so it must wait for one that is unreachable and may have the last copy.
+			if isLost[index] = errors.Is(err, errIrreparable) && (pack.IsArchived || errors.Is(err, packcore.ErrLost)); isLost[index] {
+				u.logLoss(pack, err)
+				return readCtx.Err()
+			}
+			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
@@ -85,11 +92,26 @@ func (u *upload) verifyPacks(ctx context.Context) (delay time.Duration, _ error)
 	if _, err := u.config.Archive.GetBucket(ctx, settings.URL); err != nil { // A directory may have been unmounted during a repair.
 		return 0, err
 	}
-	result, err := u.config.Replica.Propose(ctx, core.PriorityNormal, registry.EncodeVerifiedPacks(settings.URLIndex, batch[len(batch)-1].Number))
-	if applied, _ := result.(registry.Result); applied.Err != nil {
-		err = applied.Err
+	for index, pack := range batch {
+		if isLost[index] {
+			if err := u.commitCommand(ctx, registry.EncodeLostPack(settings.URLIndex, pack.Number)); err != nil {
+				return 0, err
+			}
+		}
 	}
-	return delay, err
+	return delay, u.commitCommand(ctx, registry.EncodeVerifiedPacks(settings.URLIndex, batch[len(batch)-1].Number))
+}
+
+func (u *upload) commitCommand(ctx context.Context, command []byte) error {
+	result, err := u.config.Replica.Propose(ctx, core.PriorityNormal, command)
+	if applied, _ := result.(registry.Result); applied.Err != nil {
+		return applied.Err
+	}
+	return err
+}
+
+func (u *upload) logLoss(pack registry.Pack, err error) {
+	u.config.Logger.Error("the members of some claims are unavailable", "first_sequence", pack.FirstSequence, "error", err)
 }
 
 // selectBatch returns the first of packs, whose reads take about one verificationInterval.
@@ -121,7 +143,7 @@ func (u *upload) scrubPack(ctx context.Context) (delay time.Duration, _ error) {
 		err = u.checkPack(ctx, bucket, packs[0])
 	}
 	if errors.Is(err, errIrreparable) {
-		u.config.Logger.Error("the members of some claims are unavailable", "first_sequence", packs[0].FirstSequence, "error", err)
+		u.logLoss(packs[0], err)
 	} else if err != nil {
 		return 0, err
 	}

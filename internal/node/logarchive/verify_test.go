@@ -3,6 +3,7 @@ package logarchive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/node/archive"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
@@ -31,10 +33,12 @@ type packFixture struct {
 	// copies has the packs of the replicas.
 	copies map[common.Hash][]byte
 	packs  []registry.Pack
+	// missingErr is the failure to get a pack that copies lacks.
+	missingErr error
 }
 
 func newPackFixture(t *testing.T, allowsEviction bool) *packFixture {
-	f := &packFixture{archive: newArchive(t), state: registrytest.New(t), copies: map[common.Hash][]byte{}}
+	f := &packFixture{archive: newArchive(t), state: registrytest.New(t), copies: map[common.Hash][]byte{}, missingErr: os.ErrNotExist}
 	require.NoError(t, f.archive.store.bucket.Initialize(t.Context()))
 	f.state.AddBlocks(21, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
 	f.state.MustApply(registry.EncodeSetArchive("file://"+f.archive.directory, allowsEviction))
@@ -49,7 +53,7 @@ func newPackFixture(t *testing.T, allowsEviction bool) *packFixture {
 		Replica: f, GetView: f.state.Store.View, Archive: new(archive.Client), Logger: slog.New(slog.DiscardHandler),
 		GetPack: func(_ context.Context, pack registry.Pack) ([]byte, error) {
 			if f.copies[pack.Name] == nil {
-				return nil, os.ErrNotExist
+				return nil, f.missingErr
 			}
 			return f.copies[pack.Name], nil
 		},
@@ -113,25 +117,43 @@ func (f *packFixture) sealLostPack(t *testing.T) (content []byte) {
 func TestPackThatWasSealedFromTheArchiveIsReadBack(t *testing.T) {
 	f := newPackFixture(t, true)
 	content := f.sealLostPack(t)
-	_, err := f.verifyOnce(t)
-	require.ErrorIs(t, err, errIrreparable)
-
 	require.NoError(t, f.store.bucket.Put(t.Context(), archive.GetPackKey(packcodec.ComputeName(content)), content))
 	number, err := f.verifyOnce(t)
 	require.NoError(t, err)
 	require.EqualValues(t, 4, number)
+	require.Equal(t, []bool{false, false, false, false}, f.listKeptPositions(t))
 }
 
-// Expected to fail: the intact packs should be evicted. The test passes while the state can record only a prefix of the packs as verified.
-func TestKnownIssueLostPackStopsEviction(t *testing.T) {
+// listKeptPositions settles every claim, and reports for each whether a replica from a snapshot has its positions.
+func (f *packFixture) listKeptPositions(t *testing.T) (areKept []bool) {
+	f.state.AdvanceClock(f.state.NewClaim(0, 20).WindowMs)
+	rebuilt := registrytest.New(t)
+	require.NoError(t, rebuilt.Store.RestoreSnapshot(bytes.NewReader(takeSnapshot(t, f.state.Store))))
+	for sequence := range f.state.View().LastSequence() {
+		expected, expectedErr := f.state.View().FindPositions(sequence + 1)
+		actual, err := rebuilt.View().FindPositions(sequence + 1)
+		require.NoError(t, errors.Join(expectedErr, err))
+		if areKept = append(areKept, actual != nil); actual != nil {
+			require.Equal(t, expected, actual)
+		}
+	}
+	return areKept
+}
+
+func TestLostPacksKeepTheirPositionsAndStopNoOtherEviction(t *testing.T) {
 	f := newPackFixture(t, true)
+	require.NoError(t, os.Remove(f.getObjectPath(1)))
+	delete(f.copies, f.packs[1].Name)
+	f.missingErr = packcore.ErrLost
 	f.sealLostPack(t)
 	seal := f.state.BuildSeal(f.state.NewClaim(0, 20))
 	seal.BodyOffset, seal.BodySize = 1, 1
 	f.state.MustApply(registry.EncodeSealBatch(&registry.PackReference{Name: f.packs[0].Name, Size: packBytes, KeepUntilIndex: 1000}, []*registry.Seal{seal}))
 	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
-	number, _ := f.verifyOnce(t)
-	require.Less(t, number, f.state.View().GetPackCount(), "the issue is fixed: remove its row from docs/known-issues.md")
+	number, err := f.verifyOnce(t)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, number)
+	require.Equal(t, []bool{false, true, false, true, false}, f.listKeptPositions(t))
 }
 
 func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {

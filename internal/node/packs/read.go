@@ -17,6 +17,15 @@ import (
 
 var errNotLocal = errors.New("this replica has no intact copy")
 
+// unavailableError is an *apierror.Error that keeps its cause, such as packcore.ErrLost.
+type unavailableError struct{ refusal, cause error }
+
+func (e unavailableError) Error() string { return e.refusal.Error() }
+func (e unavailableError) Unwrap() error { return e.refusal }
+func (e unavailableError) Is(target error) bool {
+	return errors.Is(target, packcore.ErrLost) && errors.Is(e.cause, target)
+}
+
 // ReadLocalBody returns the compressed members of a sealed claim. It waits for no peer.
 func (s *Service) ReadLocalBody(body registry.Body) ([]byte, error) {
 	if body.MemberCount == 0 || len(body.Inline) > 0 {
@@ -76,7 +85,7 @@ func (s *Service) readRemotely(
 	}
 	content, err := s.callCore(ctx, startFetch)
 	if err != nil {
-		return nil, apierror.New(apierror.Unavailable, "%v", cmp.Or(archiveErr, err))
+		return nil, unavailableError{apierror.New(apierror.Unavailable, "%v", cmp.Or(archiveErr, err)), err}
 	}
 	return content, nil
 }

@@ -18,33 +18,34 @@ type Table byte
 
 // Each comment gives the rest of a key, and its value.
 const (
-	AppliedTable     Table = 'A'                     // () -> statemachine.Applied
-	CountersTable    Table = 'C'                     // () -> counters
-	SignerTable      Table = 'G'                     // hash of the genesis signers, sequence -> SignerChange
-	SettingsTable    Table = 'S'                     // () -> Settings
-	SeriesTable      Table = 'T'                     // series id -> Series
-	StatusCountTable Table = 'U'                     // shift, index of a bucket -> see package statuscounts
-	AddressTable     Table = addresstable.BasePrefix // 'a': address -> AddressRow
-	InlineBodyTable  Table = 'b'                     // sequence -> body, for claims of rules versions 0 to 4
-	ClaimTable       Table = 'c'                     // sequence -> Claim
-	DeadlineTable    Table = 'd'                     // due clock, first sequence -> deadline, last sequence unless it is the first
-	EventTable       Table = 'e'                     // commit index, chunk unless it is 0 -> ProvenEvents
-	FeedTable        Table = 'f'                     // commit index, last ordinal -> FeedRecord
-	FilterTable      Table = 'g'                     // filter id -> encoded filter
-	FilterIDTable    Table = 'h'                     // filter hash -> filter id
-	PackTable        Table = 'j'                     // pack number -> Pack
-	CheckpointTable  Table = 'k'                     // attestor epoch, height -> see package checkpointtable
-	EvidenceTable    Table = 'l'                     // sequence, height, log index -> (), or 1 while the event may be a member
-	SeriesClaimTable Table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
-	BackfillTable    Table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
-	PositionsTable   Table = 'p'                     // sequence -> sealcodec.Positions
-	ConditionTable   Table = 'q'                     // account, filter hash, subject -> sequence of the last conditional seal of rules version 4
-	RotationTable    Table = 'r'                     // attestor epoch -> Rotation
-	SettlementTable  Table = 's'                     // last sequence, first sequence unless it is the last -> Settlement
-	WindowStartTable Table = 't'                     // last sequence whose window a tick started -> start clock
-	WalletNodeTable  Table = 'u'                     // sequence -> see package walletrecord
-	OutcomeTable     Table = 'v'                     // id -> Outcome, for transfers and refused claims
-	WalletTable      Table = 'w'                     // address, WalletSection, ...
+	AppliedTable       Table = 'A'                     // () -> statemachine.Applied
+	CountersTable      Table = 'C'                     // () -> counters
+	SignerTable        Table = 'G'                     // hash of the genesis signers, sequence -> SignerChange
+	SettingsTable      Table = 'S'                     // () -> Settings
+	SeriesTable        Table = 'T'                     // series id -> Series
+	StatusCountTable   Table = 'U'                     // shift, index of a bucket -> see package statuscounts
+	AddressTable       Table = addresstable.BasePrefix // 'a': address -> AddressRow
+	InlineBodyTable    Table = 'b'                     // sequence -> body, for claims of rules versions 0 to 4
+	ClaimTable         Table = 'c'                     // sequence -> Claim
+	DeadlineTable      Table = 'd'                     // due clock, first sequence -> deadline, last sequence unless it is the first
+	EventTable         Table = 'e'                     // commit index, chunk unless it is 0 -> ProvenEvents
+	FeedTable          Table = 'f'                     // commit index, last ordinal -> FeedRecord
+	FilterTable        Table = 'g'                     // filter id -> encoded filter
+	FilterIDTable      Table = 'h'                     // filter hash -> filter id
+	PackTable          Table = 'j'                     // pack number -> Pack
+	CheckpointTable    Table = 'k'                     // attestor epoch, height -> see package checkpointtable
+	EvidenceTable      Table = 'l'                     // sequence, height, log index -> (), or 1 while the event may be a member
+	KeptPositionsTable Table = 'm'                     // sequence -> as in PositionsTable, for each claim whose pack was lost before their eviction
+	SeriesClaimTable   Table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
+	BackfillTable      Table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
+	PositionsTable     Table = 'p'                     // sequence -> sealcodec.Positions
+	ConditionTable     Table = 'q'                     // account, filter hash, subject -> sequence of the last conditional seal of rules version 4
+	RotationTable      Table = 'r'                     // attestor epoch -> Rotation
+	SettlementTable    Table = 's'                     // last sequence, first sequence unless it is the last -> Settlement
+	WindowStartTable   Table = 't'                     // last sequence whose window a tick started -> start clock
+	WalletNodeTable    Table = 'u'                     // sequence -> see package walletrecord
+	OutcomeTable       Table = 'v'                     // id -> Outcome, for transfers and refused claims
+	WalletTable        Table = 'w'                     // address, WalletSection, ...
 
 	// The local tables differ between replicas.
 	FirstLocalTable          = ExtentsTable

@@ -906,6 +906,8 @@ type VerifiedPacks struct {
 	// The Archive.url_index of that archive.
 	ArchiveIndex  uint64 `protobuf:"varint,1,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
 	ThroughNumber uint64 `protobuf:"varint,2,opt,name=through_number,json=throughNumber,proto3" json:"through_number,omitempty"`
+	// The pack with through_number has no intact copy instead, so the state keeps the positions of its claims.
+	IsLastLost    bool `protobuf:"varint,3,opt,name=is_last_lost,json=isLastLost,proto3" json:"is_last_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *VerifiedPacks) GetThroughNumber() uint64 {
 		return x.ThroughNumber
 	}
 	return 0
+}
+
+func (x *VerifiedPacks) GetIsLastLost() bool {
+	if x != nil {
+		return x.IsLastLost
+	}
+	return false
 }
 
 // OversizedBlock is a block in which the proposer has verified more than claim.MaxBlockMatches matches of a series.
@@ -1458,10 +1467,12 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x13configuration_index\x18\v \x01(\x04R\x12configurationIndex\x12&\n" +
 	"\x0fabsent_at_index\x18\f \x01(\x04R\rabsentAtIndex\x12\"\n" +
 	"\ris_all_wallet\x18\r \x01(\bR\visAllWallet\x122\n" +
-	"\x15first_unseen_sequence\x18\x0e \x01(\x04R\x13firstUnseenSequence\"[\n" +
+	"\x15first_unseen_sequence\x18\x0e \x01(\x04R\x13firstUnseenSequence\"}\n" +
 	"\rVerifiedPacks\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12%\n" +
-	"\x0ethrough_number\x18\x02 \x01(\x04R\rthroughNumber\"l\n" +
+	"\x0ethrough_number\x18\x02 \x01(\x04R\rthroughNumber\x12 \n" +
+	"\fis_last_lost\x18\x03 \x01(\bR\n" +
+	"isLastLost\"l\n" +
 	"\x0eOversizedBlock\x12\x1b\n" +
 	"\tseries_id\x18\x01 \x01(\x04R\bseriesId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12%\n" +

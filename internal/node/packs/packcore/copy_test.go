@@ -84,7 +84,7 @@ func TestIntactBodyOfALostPackStaysReadable(t *testing.T) {
 	c.replicas[3].corruptBody(bodies[0])
 	require.NoError(t, c.replicas[1].complete())
 	_, err := c.replicas[1].fetchBody(bodies[0])
-	require.ErrorIs(t, err, errLost)
+	require.ErrorIs(t, err, ErrLost)
 	_, err = c.replicas[1].fetchBody(bodies[1])
 	require.NoError(t, err)
 }

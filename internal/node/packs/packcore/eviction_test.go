@@ -31,4 +31,12 @@ func TestReplicasEvictArchivedPacksAndCopyOnlyTheOthers(t *testing.T) {
 		require.Zero(t, r.GetStatus().MissingCount)
 	}
 	require.True(t, c.replicas[2].hasEveryPack(), "it is within its limit")
+
+	c.replicas[2].restart() // It ends the segment.
+	c.replicas[2].reserveBytes = CacheSlackBytes - 1
+	c.runFor(time.Minute)
+	require.True(t, c.replicas[2].hasEveryPack(), "its segment has a pack that is not archived")
+	c.archivedNumber, c.packs[2].IsArchived = 3, true
+	c.runFor(time.Minute)
+	require.False(t, c.replicas[2].isIntact(c.packs[0]), "its disk is low")
 }

@@ -17,7 +17,8 @@ var (
 	// ErrLogBlocked means that the Raft log, which has priority over a bulk fetch, cannot be copied.
 	ErrLogBlocked = errors.New("the Raft log is blocked")
 
-	errLost        = errors.New("no replica has an intact copy")
+	// ErrLost means that every replica has answered, and that their copies of a pack leave a gap.
+	ErrLost        = errors.New("no replica has an intact copy")
 	errUnreachable = errors.New("no reachable replica has an intact copy")
 )
 
@@ -33,7 +34,7 @@ func isBlocking(err error) bool {
 
 // fetch asks this replica and then one peer at a time, until their copies yield the content.
 //
-// It ends with errLost only if every replica has shown twice that it has no further copy. The second pass sees a file that the
+// It ends with ErrLost only if every replica has shown twice that it has no further copy. The second pass sees a file that the
 // operator has just put back, and a pack that moved between two replicas during the first.
 type fetch struct {
 	core    *Core
@@ -157,7 +158,7 @@ func (f *fetch) finishPass() {
 		f.startPass()
 		return
 	default:
-		f.failure = errLost
+		f.failure = ErrLost
 	}
 	f.done(nil, fmt.Errorf("fetch pack %s: %w", f.request.Name, f.failure))
 }

@@ -161,7 +161,7 @@ func (r *round) copyPack(pack *missingPack, done func(error)) {
 			return
 		}
 		c.startPackFetch(pack.Pack, true, func(content []byte, err error) {
-			if errors.Is(err, errLost) {
+			if errors.Is(err, ErrLost) {
 				c.jobs.startJob(func() error { return c.config.Store.MarkLost(pack.Name) }, func(markErr error) { done(cmp.Or(r.describeJobFailure(markErr), err)) })
 			} else if err != nil {
 				done(err)
@@ -216,7 +216,7 @@ func (r *round) handleStoreResult(pack *missingPack, err error) error {
 
 // isExcused reports whether a completion succeeds although the copy of pack has failed with err.
 func (r *round) isExcused(pack *missingPack, err error) bool {
-	return pack.isLost && (!r.isVerification || errors.Is(err, errLost) || errors.Is(err, errUnreachable))
+	return pack.isLost && (!r.isVerification || errors.Is(err, ErrLost) || errors.Is(err, errUnreachable))
 }
 
 func (r *round) recordResult(pack *missingPack, err error) {
@@ -224,7 +224,7 @@ func (r *round) recordResult(pack *missingPack, err error) {
 	if pack.isStored = err == nil; pack.isStored {
 		return
 	}
-	if errors.Is(err, errLost) && !pack.isLost {
+	if errors.Is(err, ErrLost) && !pack.isLost {
 		r.core.config.Logger.Error("no replica has an intact copy of a sealed pack", "pack", pack.Name, "number", pack.Number)
 		pack.isLost = true
 	}

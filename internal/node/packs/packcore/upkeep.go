@@ -10,6 +10,9 @@ const (
 	// The index is flushed after flushInterval or flushBytes, which bounds what a start after a crash reads.
 	flushInterval, flushBytes = 10 * time.Second, 64 << 20
 	collectionInterval        = 5 * time.Second
+	// CacheSlackBytes is the free space beyond the disk's reserve that a cache of archived data gives way to. It lasts for one
+	// collectionInterval at the highest load.
+	CacheSlackBytes = 2 << 30
 	// scrubInterval is the pause between two passes of the scrub.
 	scrubInterval = 10 * time.Second
 	// The scrub shares the disk with the Raft log, so a pack counts as one read, and as a further one for each scrubReadBytes.
@@ -69,7 +72,11 @@ func (u *upkeep) collectSegment() {
 	c.jobs.startJob(func() error {
 		hasCollected, err := c.config.Store.CollectNextSegment(generation, uint64(markedIndex))
 		if !hasCollected && err == nil && progress.AllowsEviction {
-			hasCollected, err = c.config.Store.EvictNextSegment(generation, uint64(progress.ArchivedNumber), c.config.CacheBytes)
+			cacheBytes := c.config.CacheBytes
+			if c.environment.CheckReserveSpace(CacheSlackBytes) != nil {
+				cacheBytes = 0
+			}
+			hasCollected, err = c.config.Store.EvictNextSegment(generation, uint64(progress.ArchivedNumber), cacheBytes)
 		}
 		if hasCollected && err == nil {
 			delay = 0
