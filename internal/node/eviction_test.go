@@ -2,9 +2,12 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
@@ -34,7 +38,6 @@ func (c *memoryCluster) dropEvictedPositions(index int) {
 }
 
 func TestEvictedPositionsAreReadFromTheArchiveAndItsOutageFailsOnlyThoseReads(t *testing.T) {
-	const verificationTimeout = 30 * time.Second
 	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
 		directory, movedDirectory, ctx := t.TempDir(), filepath.Join(t.TempDir(), "moved"), t.Context()
 		large, incomplete := c.draftClaim(largestHistory), c.draftClaim(inlineHistory, omittedPosition)
@@ -46,12 +49,7 @@ func TestEvictedPositionsAreReadFromTheArchiveAndItsOutageFailsOnlyThoseReads(t 
 		}
 		expected, err := getClaim(largeID, true)
 		require.NoError(t, err)
-		require.NoError(t, getError(c.admin.SetArchive(ctx, &bcrv1.SetArchiveRequest{Url: "file://" + directory, AllowsEviction: true})))
-		time.Sleep(verificationTimeout)
-		for index := range c.urls {
-			c.replaceDisk(index)
-		}
-		c.dropEvictedPositions(0)
+		c.evictPositions(directory)
 		requiredRequest := &bcrv1.ListRequiredMembersRequest{Scope: large.Scope.ToProto()}
 		requireLargeClaim := func() {
 			evicted, err := getClaim(largeID, true)
@@ -100,5 +98,100 @@ func TestEvictedPositionsAreReadFromTheArchiveAndItsOutageFailsOnlyThoseReads(t 
 		report, err := c.restoreArchive("file://" + directory)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, report.GetClaimCount(), uint64(2))
+	})
+}
+
+// evictPositions returns once only the archive in directory has the bodies and, on the first replica, the positions of the settled claims.
+func (c *memoryCluster) evictPositions(directory string) {
+	require.NoError(c.t, c.allowEviction(directory))
+	time.Sleep(packVerificationTimeout)
+	for index := range c.urls {
+		c.replaceDisk(index)
+	}
+	c.dropEvictedPositions(0)
+}
+
+func TestHungArchiveDelaysNoRefutationEvidenceOrVerdict(t *testing.T) {
+	// Time is injected, so only the product's timers count. Evidence against an evicted claim first waits 250 ms for its body.
+	const readerCount, maxDelay, maxEvidenceDelay = 40, 100 * time.Millisecond, 400 * time.Millisecond
+	var isHung atomic.Bool
+	var hungCount atomic.Int64
+	var released chan struct{}
+	config := node.Config{BeforeArchiveRequest: func() {
+		if isHung.Load() {
+			hungCount.Add(1)
+			<-released
+		}
+	}}
+	runOnInjectedTime(t, config, func(t *testing.T, c *memoryCluster) {
+		ctx, replica, lastPosition := t.Context(), c.newDirectClient(0), ledger.Position{Height: externalHistory.eventCount}
+		large, incomplete := c.draftClaim(largestHistory), c.draftClaim(externalHistory, lastPosition)
+		large.WindowMs, incomplete.WindowMs = minWindowMs, minWindowMs
+		largeID, evictedID := c.sealClaim(large).GetClaimId(), c.sealClaim(incomplete).GetClaimId()
+		c.evictPositions(t.TempDir())
+		released = make(chan struct{})
+		isHung.Store(true)
+		endHang := sync.OnceFunc(func() { close(released) })
+		defer endHang()
+
+		unverified := c.draftClaim(inlineHistory, omittedPosition)
+		unverified.WindowMs = minWindowMs
+		unverifiedID := c.sealClaim(unverified).GetClaimId()
+		refutation := c.sealFalseClaim(longWindowMs)
+		time.Sleep(10 * minWindowMs * time.Millisecond)
+
+		memberProof := proveEvent(ledger.Position{Height: largestHistory.eventCount})
+		stopReaders := load.StartTask(ctx, func(ctx context.Context) {
+			reads := []func() error{
+				func() error {
+					return getError(replica.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: largeID, IncludePositions: true}))
+				},
+				func() error { return getError(replica.GetBody(ctx, &bcrv1.GetBodyRequest{ClaimId: largeID})) },
+				func() error { return getError(replica.ListMembers(ctx, &bcrv1.ListMembersRequest{ClaimId: largeID})) },
+				func() error {
+					return getError(replica.ListRequiredMembers(ctx, &bcrv1.ListRequiredMembersRequest{Scope: large.Scope.ToProto()}))
+				},
+				func() error {
+					return getError(replica.SubmitEvidence(ctx, &bcrv1.SubmitEvidenceRequest{ClaimId: largeID, Proof: memberProof}))
+				},
+			}
+			runConcurrently(readerCount*len(reads), func(index int) {
+				for ; ctx.Err() == nil; time.Sleep(time.Second) {
+					assert.Error(t, reads[index%len(reads)]())
+				}
+			})
+		})
+		defer stopReaders()
+		time.Sleep(2500 * time.Millisecond)
+		require.Greater(t, hungCount.Load(), int64(16))
+
+		requirePrompt := func(name string, call func() error) {
+			startTime := time.Now()
+			require.NoError(t, call(), name)
+			require.Less(t, time.Since(startTime), maxDelay, name)
+		}
+		requireLastEvent := func(expectedHeight uint64) {
+			policy := &bcrv1.Policy{Filter: testFilter.ToProto(), Target: &bcrv1.Policy_ThroughHeight{ThroughHeight: incomplete.ThroughHeight}}
+			requirePrompt("verdict", func() error {
+				response, err := replica.GetVerdict(ctx, &bcrv1.GetVerdictRequest{Wallet: externalHistory.wallet.Hex(), Policy: policy})
+				require.Equal(t, expectedHeight, response.GetVerdict().GetEvent().GetPosition().GetHeight(), err)
+				return err
+			})
+		}
+		submitEvidence := func(claimID string, position ledger.Position) error {
+			return getError(replica.SubmitEvidence(ctx, &bcrv1.SubmitEvidenceRequest{ClaimId: claimID, Proof: proveEvent(position)}))
+		}
+		requireLastEvent(lastPosition.Height - 1)
+		requirePrompt("refutation", func() error { return getError(replica.Refute(ctx, refutation)) })
+		requirePrompt("evidence", func() error { return submitEvidence(unverifiedID, omittedPosition) })
+		evidenceErr := make(chan error, 1)
+		go func() { evidenceErr <- submitEvidence(evictedID, lastPosition) }()
+		time.Sleep(maxEvidenceDelay)
+		requireLastEvent(lastPosition.Height)
+		require.ErrorContains(t, <-evidenceErr, "the event is recorded")
+
+		stopReaders()
+		endHang()
+		require.NoError(t, submitEvidence(evictedID, lastPosition))
 	})
 }

@@ -85,7 +85,19 @@ func TestNearlyFullDisksRefuseClaimsButAcceptRefutations(t *testing.T) {
 
 func TestSeriesContinuesInHalfOfTheDiskReserve(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	requireSeriesInReserve(t, startCluster(t))
+}
+
+func TestSeriesAndRefutationsContinueOnFullDisksWithAnArchive(t *testing.T) {
+	t.Parallel()
+	directory, cluster := t.TempDir(), startCluster(t)
+	require.NoError(t, getError(cluster.admin.SetArchive(t.Context(), &bcrv1.SetArchiveRequest{Url: "file://" + directory, AllowsEviction: true})))
+	refutation := cluster.sealFalseClaim(longWindowMs)
+	requireSeriesInReserve(t, cluster)
+	cluster.requireRefuted(refutation)
+}
+
+func requireSeriesInReserve(t *testing.T, cluster *testCluster) {
 	require.NoError(t, getError(cluster.admin.AddSeries(t.Context(), &bcrv1.AddSeriesRequest{Definition: testSeries.ToProto()})))
 	waitForRefusal := func(draft *claimDraft) {
 		for _, replica := range cluster.ListReplicas() {

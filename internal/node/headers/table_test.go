@@ -7,7 +7,7 @@ import (
 )
 
 func TestTableGrowsPastItsMapping(t *testing.T) {
-	directory, indexes := t.TempDir(), []uint64{3, minMappedCount, 2*minMappedCount + 2, 7}
+	directory, indexes := t.TempDir(), []uint64{3, minMappedCount, 2*minMappedCount + 2, 7, 1<<30 + 1} // The file is sparse.
 	opened, err := openTable(directory)
 	require.NoError(t, err)
 	expected := make([]entry, len(indexes))
