@@ -2,10 +2,14 @@ package feeds
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
 func TestBusyFeedsAssignEachClaimOnTwoReplicasAndInACrashOnOne(t *testing.T) {
@@ -29,4 +33,32 @@ func TestBusyFeedsAssignEachClaimOnTwoReplicasAndInACrashOnOne(t *testing.T) {
 		}
 		require.InEpsilon(t, expectedCount*claimCount, totalCount, 0.05)
 	}
+}
+
+func TestMarketCrashDividesABurstOfSealsBetweenSubscribers(t *testing.T) {
+	const burstCount = 3*sequencesPerAssignment + 10
+	synctest.Test(t, func(t *testing.T) {
+		state := registrytest.New(t)
+		state.AddBlocks(10)
+		feed := newSweepFeed(state.Store, false)
+		feed.refutationRate.addEvents(minCrashRefutations, minCrashRefutations)
+		publishNext := func() *sweepBatch {
+			batch, _, err := feed.readNextBatch(feed.latest.Load())
+			require.NoError(t, err)
+			feed.publishBatch(batch)
+			return batch
+		}
+		batches := []*sweepBatch{publishNext()}
+		state.Append(state.BuildSealEntries(state.NewClaim(0, 9), burstCount, func(*claim.Claim) {})...)
+		for feed.latest.Load().nextSequence <= burstCount {
+			batches = append(batches, publishNext())
+		}
+		for _, expectedCount := range []uint32{sequencesPerAssignment - 1, sequencesPerAssignment} {
+			require.Equal(t, expectedCount, sendSweepMessage(t, feed, batches).GetAssignedCount())
+		}
+		time.Sleep(maxAssignmentDelay)
+		response := sendSweepMessage(t, feed, batches)
+		require.EqualValues(t, sequencesPerAssignment+11, response.GetAssignedCount(), "a late subscriber takes all that is left")
+		require.EqualValues(t, burstCount+1, response.GetNextSequence())
+	})
 }

@@ -47,6 +47,14 @@ const (
 	minBusySeals, minCrashRefutations = 300, 1500
 )
 
+// In a market crash, batches end at multiples of sequencesPerAssignment, and a message at the first such end that is unassigned. Otherwise
+// the seals of one slow commit would all go to one watcher, and those at the end of a block to two. A batch that is still unassigned
+// after maxAssignmentDelay ends no message, so that subscribers which do not read cannot slow the others.
+const (
+	sequencesPerAssignment = 256
+	maxAssignmentDelay     = 50 * time.Millisecond
+)
+
 // rateDetector tells whether the latest second, or the current one so far, had a threshold of events. Only one goroutine may add.
 type rateDetector struct {
 	count     int
@@ -159,6 +167,12 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 	}
 }
 
+// endsAssignment reports whether a message must end with batch, and leave the later ones to other subscribers.
+func (f *sweepFeed) endsAssignment(batch *sweepBatch) bool {
+	return f.refutationRate.isHigh.Load() && batch.nextSequence%sequencesPerAssignment == 0 &&
+		registry.Sequence(f.unassignedSequence.Load()) < batch.nextSequence && time.Since(batch.publishTime) < maxAssignmentDelay
+}
+
 // newVoterAssignment returns assignsSequences for the feed of a replica. getVoterIndex is that of Config.
 func (f *sweepFeed) newVoterAssignment(getVoterIndex func() (index, voterCount int)) func(first, last registry.Sequence) bool {
 	return func(first, last registry.Sequence) bool {
@@ -216,6 +230,9 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 	firstSequence, endSequence := previous.nextSequence, view.LastSequence()+1
 	if previous.err != nil || firstSequence > endSequence || endSequence-firstSequence > maxLiveBacklog {
 		firstSequence, f.announcedIndex = endSequence, view.CommitIndex()
+	}
+	if f.refutationRate.isHigh.Load() {
+		endSequence = min(endSequence, (firstSequence/sequencesPerAssignment+1)*sequencesPerAssignment)
 	}
 	readSequence := firstSequence
 	if f.isSeries && !previous.isPartial && view.GetSeriesVersion().Equals(f.readVersion) {

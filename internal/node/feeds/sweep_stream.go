@@ -28,6 +28,8 @@ type sweepSubscriber struct {
 	missed *sweepBatch
 	// records is the buffer of a message's records.
 	records []byte
+	// hasFullAssignment reports that sweepFeed.endsAssignment ended the latest message.
+	hasFullAssignment bool
 }
 
 func newSweepSubscriber(feed *sweepFeed, firstSequence registry.Sequence, send func(*bcrv1.StreamSweepResponse) error) *sweepSubscriber {
@@ -114,7 +116,7 @@ func (s *sweepSubscriber) sendLive(ctx context.Context, first *sweepBatch) (*swe
 	if lag := time.Since(last.next.publishTime); lag > maxSubscriberLag {
 		return nil, apierror.New(apierror.Overloaded, "the subscriber is %v behind the feed", lag.Round(time.Millisecond))
 	}
-	if last == latest {
+	if last == latest || s.hasFullAssignment {
 		_ = wait.Sleep(ctx, time.Until(dueTime)) // The caller checks ctx.
 	}
 	return last.next, nil
@@ -141,7 +143,8 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 			recordCount += last.recordCount
 			s.addNewFilters(response, last.filters)
 		}
-		isFull := recordCount >= maxSweepRecords || s.sentWeight >= weightLimit
+		s.hasFullAssignment = s.feed.endsAssignment(last)
+		isFull := recordCount >= maxSweepRecords || s.sentWeight >= weightLimit || s.hasFullAssignment
 		if last == limit || isFull || last.next.err != nil || s.needsBacklog(last.next) {
 			break
 		}
