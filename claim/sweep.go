@@ -2,6 +2,7 @@ package claim
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -71,6 +72,8 @@ func AppendSweepRecords(dst []byte, records []SweepRecord) []byte {
 
 // DecodeSweepRecords appends the records of packed batches to dst.
 func DecodeSweepRecords(dst []SweepRecord, packed []byte) ([]SweepRecord, error) {
+	const typicalBytes = 28
+	dst = slices.Grow(dst, len(packed)/typicalBytes)
 	reader := varintReader{rest: packed}
 	var sequence, commitIndex, throughHeight, deadlineClockMs uint64
 	for index := 0; len(reader.rest) > 0; index++ {

@@ -22,9 +22,9 @@ const (
 	maxBackupRefutations = 32
 	// maxBackupPause, the longest delay and a refutation together take under 2 s.
 	maxBackupPause = 600 * time.Millisecond
-	// A designated watcher's delay grows by attemptDurationFactor times the mean duration of its own attempts, up to maxBackupPause.
+	// A watcher's delay grows by attemptDurationFactor times the mean duration of its own attempts, up to maxBackupPause.
 	// Each attempt has a weight of 1/attemptSampleCount in that mean, which expires attemptDurationLifetime after the latest.
-	attemptDurationFactor, attemptSampleCount, attemptDurationLifetime = 2, 8, 5 * time.Second
+	attemptDurationFactor, attemptSampleCount, attemptDurationLifetime = 2, 8, 10 * time.Second
 	// A watcher has one rank for rankedSequenceCount consecutive claims, so that their refutations share its requests.
 	rankedSequenceCount = 32
 	// maxClaimsPerWait false claims of one message share a backupWait, and the rank of the first.
@@ -67,11 +67,14 @@ func (p *backupPacer) getDelay(sequence uint64) time.Duration {
 
 // getDesignatedDelay returns how long a designated watcher leaves a claim to the assigned ones. Designated watchers are few and
 // their watermarks wait for every refutation, so they are not paced: the fastest of them bounds the slowest refutation.
-//
-// A fixed delay would make each of them repeat every refutation as soon as those take longer. The time until the feed announces a
-// refutation cannot replace attemptDuration: if the assigned watchers have failed, it includes this delay.
 func (p *backupPacer) getDesignatedDelay(sequence uint64) time.Duration {
-	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep)) + min(attemptDurationFactor*p.getAttemptDuration(), maxBackupPause)
+	return minBackupDelay + time.Duration(p.getRank(sequence)*float64(2*backupDelayStep)) + p.getExtraDelay()
+}
+
+// getExtraDelay is added to the delay of a refutation. With a fixed delay, watchers would repeat every refutation as soon as those take longer.
+// The time until the feed announces one cannot replace attemptDuration: if the assigned watchers have failed, it includes this delay.
+func (p *backupPacer) getExtraDelay() time.Duration {
+	return min(attemptDurationFactor*p.getAttemptDuration(), maxBackupPause)
 }
 
 func (p *backupPacer) getAttemptDuration() time.Duration {

@@ -52,7 +52,7 @@ func (t *task) listWaitingClaims() []sealedClaim {
 }
 
 func (c *coordinator) scheduleWait(waiting *task) {
-	waiting.startTime = time.Now().Add(c.pacer.getDelay(waiting.firstSequence) / time.Duration(c.pacer.concurrency))
+	waiting.startTime = time.Now().Add((c.pacer.getDelay(waiting.firstSequence) + c.pacer.getExtraDelay()) / time.Duration(c.pacer.concurrency))
 	c.scheduleTask(waiting)
 	c.endAnnouncedWait(waiting)
 }
