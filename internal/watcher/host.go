@@ -106,6 +106,7 @@ func RunHost(ctx context.Context, host HostConfig) error {
 		group.Go(func() error { return reporter.Run(ctx) })
 	}
 	group.Go(func() error { warnUntilReady(ctx, checkReady, host.Logger); return nil })
+	group.Go(func() error { watchers[0].preloadIndexes(ctx); return nil })
 	host.Logger.Info("watching", "registry_id", host.Genesis.RegistryID, "watcher_count", len(host.Identities))
 	for _, hosted := range watchers {
 		group.Go(func() error { return hosted.Run(ctx) })

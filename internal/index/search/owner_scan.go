@@ -13,6 +13,8 @@ import (
 const (
 	// slotsPerLookup are scanned in about the time of one lookup, because the scan reads neighboring records.
 	slotsPerLookup = 4
+	// One call of scanOwners scans up to maxScanStepCount stages of slots.
+	maxScanStepCount = 2 * slotsPerLookup
 	// A scan ends without a filter once more than 1 in minOwnerSelectivity of at least minSampledSlots has had a key of the plan.
 	minOwnerSelectivity = 8
 	minSampledSlots     = 4096
@@ -26,7 +28,7 @@ const (
 // The scan visits every record, which pays only for a plan that is used about as often as the segment has records. So each lookup
 // that finds no event pays for slotsPerLookup slots, and the stage that completes a payment scans the next ones. The scan thus
 // about doubles the cost of those lookups, delays a stage by about its own time, and needs no goroutine that could outlive the mapping.
-// It verifies every page that it reads, so later damage does not change the filter.
+// Target.RunPreloadStep pays for one plan in advance. The scan verifies every page that it reads, so later damage does not change the filter.
 type ownerScan struct {
 	// filter is set at the end of a successful scan.
 	filter  atomic.Pointer[ownerFilter]
@@ -68,7 +70,6 @@ func (s *Searcher) advanceOwnerScans(target *Target) {
 
 // scanOwners scans the slots that are paid for, up to a few stages' worth. Damage ends the scan, and fails no query.
 func (t *Target) scanOwners(filterHash common.Hash, plan *queryPlan) {
-	const maxStepCount = 2 * slotsPerLookup
 	scan := &plan.owners
 	if !scan.mutex.TryLock() {
 		return
@@ -76,7 +77,7 @@ func (t *Target) scanOwners(filterHash common.Hash, plan *queryPlan) {
 	defer scan.mutex.Unlock()
 	search := TakeSearcher(0)
 	defer search.Release()
-	for step := 0; step < maxStepCount && !scan.isEnded.Load() && scan.creditCount.Load() >= maxStageScopes; step++ {
+	for step := 0; step < maxScanStepCount && !scan.isEnded.Load() && scan.creditCount.Load() >= maxStageScopes; step++ {
 		scan.creditCount.Add(-maxStageScopes)
 		err := search.readSegment(t.Segment, func() { search.scanSlots(t.Segment, plan) })
 		ownerCount := uint64(len(scan.hashes))

@@ -3,9 +3,11 @@ package search
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/cache"
 	"github.com/wuyan-lending/bcr/internal/index/encode"
 	"github.com/wuyan-lending/bcr/internal/index/segment"
 	"github.com/wuyan-lending/bcr/internal/testkit/indextest"
@@ -97,4 +99,21 @@ func TestBitThatFlipsDuringAnOwnerScanChangesNoCount(t *testing.T) {
 		run.Data[offset] ^= 1 << (offset % 8)
 		require.Equal(t, expected, countScopes(target, scopes), "offset %d", offset)
 	}
+}
+
+func TestPreloadEndsWithAnOwnerFilterThatChangesNoCount(t *testing.T) {
+	chain := indextest.NewChain(1, manyAddressShape)
+	target := newLargeTarget(t, chain)
+	scopes, expected := drawScopes(t, chain)
+	for target.RunPreloadStep(nil) {
+	}
+	require.Nil(t, getScan(t, target, scopes[0].Filter).filter.Load())
+	require.True(t, target.RunPreloadStep(scopes[0].Filter))
+	for !target.preload.plan.owners.isEnded.Load() {
+		target.planCache = cache.New[common.Hash, *queryPlan](planCacheBytes) // An eviction must not restart the scan.
+		require.True(t, target.RunPreloadStep(scopes[0].Filter))
+	}
+	require.False(t, target.RunPreloadStep(scopes[0].Filter))
+	require.NotNil(t, getScan(t, target, scopes[0].Filter).filter.Load())
+	require.Equal(t, expected, countScopes(target, scopes))
 }

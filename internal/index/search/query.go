@@ -37,6 +37,7 @@ type Target struct {
 	isLarge        bool
 	planCache      *cache.Cache[common.Hash, *queryPlan]
 	getOwnerFilter func() ownerFilter
+	preload        preloadProgress
 	// GetDigest is ComputeDigest, computed once.
 	GetDigest func() (common.Hash, error)
 }

@@ -4,4 +4,4 @@ package segment
 
 import "golang.org/x/sys/unix"
 
-const mappingAdvice = unix.MADV_NORMAL
+const mappingAdvice, loadingAdvice = unix.MADV_NORMAL, unix.MADV_WILLNEED

@@ -179,6 +179,13 @@ func (s *Segment) AdviseMemory(advice int) {
 	}
 }
 
+// LoadRange asks the kernel to read up to size bytes of a mapped segment, from an offset that is a multiple of its page size.
+func (s *Segment) LoadRange(offset, size uint64) {
+	if s.isMapped {
+		_ = unix.Madvise(s.Data[offset:min(offset+size, uint64(len(s.Data)))], loadingAdvice) // A query reports an unreadable page.
+	}
+}
+
 // GetInfo describes the segment's file.
 func (s *Segment) GetInfo() Info {
 	return Info{HeightRange: s.Summary.HeightRange, Name: s.Name, Size: uint64(len(s.Data)), EventCount: s.Summary.EventCount}

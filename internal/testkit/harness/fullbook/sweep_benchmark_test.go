@@ -156,6 +156,7 @@ func BenchmarkSweep(b *testing.B) {
 	book, err := LoadBook(os.Getenv("BCR_BENCH_BOOK"))
 	require.NoError(b, err)
 	b.Run("rate=60000/watchers=20", func(b *testing.B) { measureSweep(b, book, 60_000, 20) })
+	b.Run("rate=60000/watchers=1", func(b *testing.B) { measureSweep(b, book, 60_000, 1) })
 	b.Run("rate=10000/watchers=100", func(b *testing.B) { measureSweep(b, book, 10_000, 100) })
 }
 
@@ -174,6 +175,9 @@ func measureSweep(b *testing.B, book *Book, rate, watcherCount int) {
 			Metrics: watcher.NewMetrics(metrics), Logger: slog.Default(),
 		}
 		config.Indexes.Add("local", reader)
+		filter, err := claim.DecodeFilter(replayed.filters[0].GetEncoded())
+		require.NoError(b, err)
+		index.Preload(b.Context(), reader, filter) // As bcr watcher does at its start.
 		ctx, cancel := context.WithCancel(b.Context())
 		var group sync.WaitGroup
 		replayed.startTime, cpuTime = time.Now(), cpuTime-getProcessTime(b)
