@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"testing"
@@ -78,7 +79,7 @@ func BenchmarkApply(b *testing.B) {
 	load.applyClaims(loadCase{batchSize: 500, isUniform: true, hasTinyMembers: true}, *retainedCount/2)
 	load.applyClaims(loadCase{batchSize: 500, hasTinyMembers: true}, *retainedCount/2)
 	for _, next := range []loadCase{
-		{name: "book", batchSize: 100, isUniform: true, hasNewWallets: true},
+		{name: "book", batchSize: 500, isUniform: true, hasNewWallets: true},
 		{name: "zipf", batchSize: 100},
 		{name: "uniform", batchSize: 100, isUniform: true},
 		{name: "hot-account", batchSize: 100, hasHotAccount: true},
@@ -354,16 +355,24 @@ func (l *bookLoad) applyEntries(entries []statemachine.Entry) {
 	}
 }
 
+// startProfile profiles the process until the result is called, if -apply-profile is set.
+func startProfile(b *testing.B, name string) (stop func()) {
+	if *profilePrefix == "" {
+		return func() {}
+	}
+	profile, err := os.Create(*profilePrefix + name + ".pprof")
+	require.NoError(b, err)
+	require.NoError(b, pprof.StartCPUProfile(profile))
+	return func() {
+		pprof.StopCPUProfile()
+		require.NoError(b, profile.Close())
+	}
+}
+
 func (l *bookLoad) measureClaims(b *testing.B, selected loadCase, claimCount int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if *profilePrefix != "" {
-		profile, err := os.Create(*profilePrefix + selected.name + ".pprof")
-		require.NoError(b, err)
-		defer profile.Close()
-		require.NoError(b, pprof.StartCPUProfile(profile))
-		defer pprof.StopCPUProfile()
-	}
+	defer startProfile(b, selected.name)()
 	l.t, l.loadTimes = b, loadTimes{}
 	initialBackground, initialBytes := getBackgroundTime(b), l.state.Store.GetSizeBytes()
 	initialWritten := readWrittenBytes(b)
@@ -420,8 +429,13 @@ func (l *bookLoad) measureReads(b *testing.B) {
 // measureRestart reports the time to open the state, and the claims of the window that follows.
 func (l *bookLoad) measureRestart(b *testing.B) {
 	var start time.Time
-	l.state.Restart(func() { start = time.Now() })
+	stopProfile := func() {}
+	l.state.Restart(func() {
+		debug.FreeOSMemory() // A new process has no pages to reuse.
+		start, stopProfile = time.Now(), startProfile(b, "open")
+	})
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
+	stopProfile()
 	l.measureClaims(b, loadCase{name: "restart", batchSize: 500, isUniform: true, hasNewWallets: true}, claimsPerTick*loadWindowMs/creditMsPerTick)
 }
 
