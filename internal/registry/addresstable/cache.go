@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 const (
@@ -103,9 +105,7 @@ func allocateSlots(minCount, maxCount int) []cacheSlot {
 	for count/growthFactor >= minCount {
 		count /= growthFactor
 	}
-	slots := make([]cacheSlot, count)
-	clear(slots) // A page that is read before it is written faults twice, and the second fault interrupts every core.
-	return slots
+	return prefetch.MakeTable[cacheSlot](count)
 }
 
 func isOverloaded(rowCount, slotCount int) bool { return rowCount > slotCount/8*5 }
@@ -139,18 +139,31 @@ func (c *cache) findRow(hash uint64, address common.Address, endOrdinal uint32) 
 	return Row{}, word.Load()&mask == 0
 }
 
-// putRow stores the row of address after the delta with ordinal. It returns c, or the larger cache that replaces it. Readers can
+// prefetchSlots queues the slots in which a search for hash usually ends.
+func (c *cache) prefetchSlots(queue *prefetch.Queue, hash uint64) {
+	queue.AddUint64(&c.getSlot(hash).header)
+	queue.AddUint64(&c.getSlot(hash + 1).header)
+}
+
+// putRows stores the rows of changes after the delta with ordinal. It returns c, or the larger cache that replaces it. Readers can
 // continue with c, because it stays right for their ordinals.
-func (c *cache) putRow(address common.Address, row Row, ordinal uint32) *cache {
-	if isOverloaded(c.rowCount, len(c.slots)) && len(c.slots) < c.maxSlotCount {
+func (c *cache) putRows(queue *prefetch.Queue, changes []*change, ordinal uint32) *cache {
+	if isOverloaded(c.rowCount+len(changes), len(c.slots)) && len(c.slots) < c.maxSlotCount {
 		c = c.buildLargerCache()
 	}
-	c.insertRow(address, row, ordinal)
+	for _, next := range changes {
+		c.prefetchSlots(queue, hashAddress(next.address))
+	}
+	queue.LoadWords()
+	for _, next := range changes {
+		c.insertRow(next.address, next.row, ordinal)
+	}
 	return c
 }
 
 func (c *cache) buildLargerCache() *cache {
 	larger := &cache{slots: allocateSlots(len(c.slots)+1, c.maxSlotCount), maxSlotCount: c.maxSlotCount, uncached: c.uncached}
+	clear(larger.slots) // A page that is read before it is written faults twice, and the second fault interrupts every core.
 	for i := range c.slots {
 		if slot := &c.slots[i]; slot.header.Load() != 0 {
 			larger.insertRow(slot.loadAddress(), slot.loadRow(), getOrdinal(slot.header.Load()))

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 const (
@@ -50,7 +52,7 @@ type delta struct {
 
 func newDelta(ordinal uint32, capacity int) *delta {
 	capacity = min(capacity, maxDeltaCapacity)
-	return &delta{ordinal: ordinal, changes: make([]change, capacity), slots: make([]atomic.Uint32, 2*capacity)}
+	return &delta{ordinal: ordinal, changes: prefetch.MakeTable[change](capacity), slots: prefetch.MakeTable[atomic.Uint32](2 * capacity)}
 }
 
 func (d *delta) isFull() bool { return d.count == len(d.changes) }

@@ -1,7 +1,6 @@
 package addresstable
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -91,21 +90,12 @@ func decodeBasePair(key, value []byte) (common.Address, Row, error) {
 	return common.Address(key[1:]), row, err
 }
 
-// writeBaseRows commits changes, which ascend, in small batches: the writer's next commit waits for the one in progress.
-func writeBaseRows(ctx context.Context, database *pebble.DB, changes []*change) (err error) {
-	const rowsPerBatch = 128
-	var key, value []byte
-	for chunk := range slices.Chunk(changes, rowsPerBatch) {
-		batch := database.NewBatch()
-		for _, next := range chunk {
-			key, value = makeBaseKey(key[:0], next.address), next.row.appendEncoded(value[:0])
-			_ = batch.Set(key, value, nil) // Only an indexed batch can fail.
-		}
-		if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close(), ctx.Err()); err != nil {
-			return err
-		}
+func writeBaseRows(database *pebble.DB, changes []*change) error {
+	batch, key, value := database.NewBatch(), make([]byte, 0, 1+common.AddressLength), make([]byte, 0, maxRowBytes)
+	for _, next := range changes {
+		_ = batch.Set(makeBaseKey(key, next.address), next.row.appendEncoded(value), nil) // Only an indexed batch can fail.
 	}
-	return nil
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }
 
 func makeLogKey(number uint64) []byte {

@@ -11,16 +11,16 @@ import (
 // loadRangeCount divides the base by the first byte of an address, so that all cores load it. A replica cannot serve before that ends.
 const loadRangeCount = 32
 
-// loadCache reads about as many rows as the cache can have slots, so its time does not grow with the table. It counts them
-// first, because the cache's growth took a third of the time.
+// loadCache reads about as many rows as the cache can have slots, so its time does not grow with the table. It first counts as many
+// as decide the size of the cache, because its growth took a third of the time.
 func loadCache(config Config) (*cache, error) {
-	rowCount, err := scanBaseInParallel(config, func(_, _ []byte) error { return nil })
+	rowCount, err := scanBaseInParallel(config.Database, config.MaxCacheSlotCount/growthFactor, func(_, _ []byte) error { return nil })
 	if err != nil {
 		return nil, err
 	}
 	loaded := newCache(rowCount, config.MaxCacheSlotCount)
 	var uncachedCount atomic.Int64
-	rowCount, err = scanBaseInParallel(config, func(key, value []byte) error {
+	rowCount, err = scanBaseInParallel(config.Database, config.MaxCacheSlotCount, func(key, value []byte) error {
 		address, row, err := decodeBasePair(key, value)
 		if hash := hashAddress(address); err == nil && !loaded.addLoadedRow(hash, makeSlotKey(address), row) {
 			loaded.markUncached(hash)
@@ -36,12 +36,12 @@ func loadCache(config Config) (*cache, error) {
 	return loaded, err
 }
 
-// scanBaseInParallel returns the number of rows that it has visited. Those are all rows unless it exceeds config.MaxCacheSlotCount.
-func scanBaseInParallel(config Config, visit func(key, value []byte) error) (rowCount int, _ error) {
+// scanBaseInParallel returns the number of rows that it has visited. Those are all rows unless it exceeds maxCount.
+func scanBaseInParallel(database Base, maxCount int, visit func(key, value []byte) error) (rowCount int, _ error) {
 	const rowsPerCheck = 256
 	var totalCount atomic.Int64
 	addRows := func(count int) (isWithinLimit bool) {
-		return totalCount.Add(int64(count)) <= int64(config.MaxCacheSlotCount)
+		return totalCount.Add(int64(count)) <= int64(maxCount)
 	}
 	err := parallel.ForEach(context.Background(), loadRangeCount, func(index int) error {
 		if !addRows(0) {
@@ -49,7 +49,7 @@ func scanBaseInParallel(config Config, visit func(key, value []byte) error) (row
 		}
 		uncountedCount := 0
 		defer func() { addRows(uncountedCount) }()
-		return scanRange(config.Database, makeRangeBound(index), makeRangeBound(index+1), func(key, value []byte) (bool, error) {
+		return scanRange(database, makeRangeBound(index), makeRangeBound(index+1), func(key, value []byte) (bool, error) {
 			if uncountedCount++; uncountedCount < rowsPerCheck {
 				return true, visit(key, value)
 			}

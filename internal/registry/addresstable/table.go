@@ -14,6 +14,7 @@
 package addresstable
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/wuyan-lending/bcr/internal/base/prefetch"
 )
 
 // The first bytes of the table's keys in Pebble.
@@ -172,16 +175,22 @@ func (t *Table) foldDeltas(ctx context.Context) {
 }
 
 func (t *Table) foldDelta(ctx context.Context, full *delta) error {
-	changes := listLatestChanges([]*delta{full}, full.count)
-	if err := writeBaseRows(ctx, t.config.Database, changes); err != nil {
-		return err
+	// The batches are small, because the writer's next commit waits for the one in progress.
+	const rowsPerBatch = 128
+	var queue prefetch.Queue
+	updated := t.folded.Load().cache
+	for changes := range slices.Chunk(listLatestChanges([]*delta{full}, full.count), rowsPerBatch) {
+		for _, next := range changes {
+			queue.AddByte(&next.address[0])
+		}
+		queue.LoadWords()
+		if err := cmp.Or(writeBaseRows(t.config.Database, changes), ctx.Err()); err != nil {
+			return err
+		}
+		updated = updated.putRows(&queue, changes, full.ordinal)
 	}
 	if err := t.config.Database.DeleteRange(makeLogKey(0), makeLogKey(full.lastLogNumber+1), pebble.NoSync); err != nil {
 		return err
-	}
-	updated := t.folded.Load().cache
-	for _, next := range changes {
-		updated = updated.putRow(next.address, next.row, full.ordinal)
 	}
 	t.folded.Store(&foldResult{full.ordinal, updated})
 	select {

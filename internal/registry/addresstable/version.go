@@ -63,8 +63,7 @@ func (v *Version) PrefetchRows(queue *prefetch.Queue, addresses []common.Address
 		for _, next := range v.deltas {
 			queue.AddUint32(next.getSlot(hash))
 		}
-		queue.AddUint64(&v.cache.getSlot(hash).header)
-		queue.AddUint64(&v.cache.getSlot(hash + 1).header)
+		v.cache.prefetchSlots(queue, hash)
 	}
 	queue.LoadWords()
 	for _, next := range v.deltas {
