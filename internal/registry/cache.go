@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/wuyan-lending/bcr/internal/base/prefetch"
+	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/outcometable"
 	"github.com/wuyan-lending/bcr/internal/registry/recentclaims"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
@@ -22,6 +23,9 @@ type writerCache struct {
 	marks  []sequenceMark
 	claims recentclaims.Cache
 	counts *statuscounts.Writer
+	// appender is nil in a simulation.
+	appender   *claimlog.Appender
+	pendingIDs pendingIDs
 
 	// These are buffers.
 	prefetches   prefetch.Queue
@@ -31,6 +35,10 @@ type writerCache struct {
 	packedEvents []byte
 	provenEvents registrypb.ProvenEvents
 }
+
+// pendingIDs has the sequence of each claim that the index may still lack, by its claimlog.HashID: first those of the current transaction,
+// and then those of the previous one.
+type pendingIDs [2]map[uint64]Sequence
 
 // sequenceMark is the claim count at a commit index.
 type sequenceMark struct {
@@ -47,7 +55,9 @@ func newWriterCache(initial *counters) *writerCache {
 	}
 }
 
+// recordCommit requires that the previous commit finishes before the next transaction.
 func (c *writerCache) recordCommit(committed *counters) {
+	c.pendingIDs = pendingIDs{make(map[uint64]Sequence, len(c.pendingIDs[0])), c.pendingIDs[0]}
 	if committed.LastSequence >= c.marks[len(c.marks)-1].lastSequence+claimsPerSequenceMark {
 		c.marks = append(c.marks[max(len(c.marks)-maxSequenceMarkCount, 0):], sequenceMark{committed.CommitIndex, committed.LastSequence})
 	}

@@ -10,12 +10,17 @@ import (
 // maxValuesPerRead is the read-ahead of a scan of a log.
 const maxValuesPerRead = 256
 
-// appendClaimValue stores a value that may be empty. Once a log has begun, it takes empty values too, so that a later claim
-// need not fill a long gap.
-func (t *transaction) appendClaimValue(kind claimlog.Kind, sequence Sequence, value []byte) {
-	if len(value) > 0 || t.extents[kind].Last != 0 {
-		t.appendValue(kind, uint64(sequence), value)
+// claimWaiter is a claimlog.Appender for the writer, and the claimlog.Batch of its last claim for a view.
+type claimWaiter interface {
+	WaitForClaims(Sequence) error
+}
+
+// waitForClaims must precede each read of the claims through sequence from the claim files or their index.
+func (r *reader) waitForClaims(sequence Sequence) error {
+	if r.pendingClaims == nil {
+		return nil
 	}
+	return r.database.RecordFailure(r.pendingClaims.WaitForClaims(min(sequence, r.counters.LastSequence)))
 }
 
 func (r *reader) readValues(kind claimlog.Kind, first uint64, maxCount int) ([][]byte, error) {
@@ -28,6 +33,9 @@ func (r *reader) readValues(kind claimlog.Kind, first uint64, maxCount int) ([][
 func (r *reader) readClaimValues(kind claimlog.Kind, first Sequence, maxCount int) ([][]byte, error) {
 	if first == 0 || first > r.counters.LastSequence {
 		return nil, r.newRefusal(apierror.NotFound, "no claim has sequence %d; the claim count is %d", first, r.counters.LastSequence)
+	}
+	if err := r.waitForClaims(first + Sequence(maxCount) - 1); err != nil {
+		return nil, err
 	}
 	return r.readValues(kind, uint64(first), maxCount)
 }

@@ -9,8 +9,11 @@ import (
 )
 
 // findLastIndexedClaim returns the last claim from first on that the index lists under key, and that isMatch selects. The
-// sequence is 0 if there is none.
-func (r *reader) findLastIndexedClaim(key uint64, first Sequence, isMatch func(*registrypb.Claim) bool) (storedClaim, error) {
+// sequence is 0 if there is none. No such claim may follow last, unless it is already indexed.
+func (r *reader) findLastIndexedClaim(key uint64, first, last Sequence, isMatch func(*registrypb.Claim) bool) (storedClaim, error) {
+	if err := r.waitForClaims(last); err != nil {
+		return storedClaim{}, err
+	}
 	query := hashindex.Query{Key: key, FirstSequence: uint64(first), LastSequence: uint64(r.counters.LastSequence), IsDescending: true, MaxCount: 1}
 	for {
 		candidates, err := r.database.claims.Index.ListSequences(query)
@@ -30,13 +33,25 @@ func (r *reader) findLastIndexedClaim(key uint64, first Sequence, isMatch func(*
 
 // findSealResult returns the result of the seal of the claim id, or a zero Result unless that claim has a sequence from first on.
 func (r *reader) findSealResult(id common.Hash, first Sequence) (Result, error) {
-	found, err := r.findLastIndexedClaim(claimlog.HashID(id), first, func(record *registrypb.Claim) bool { return getID(record) == id })
+	found, err := r.findSealedClaim(id, first)
 	return Result{CommitIndex: getSealIndex(found.record), Sequence: found.sequence}, err
+}
+
+// findSealedClaim is findSealResult for the claim, without its settlement.
+func (r *reader) findSealedClaim(id common.Hash, first Sequence) (storedClaim, error) {
+	key, last := claimlog.HashID(id), r.counters.LastSequence
+	if r.pendingIDs != nil {
+		last = max(r.pendingIDs[0][key], r.pendingIDs[1][key])
+	}
+	return r.findLastIndexedClaim(key, first, last, func(record *registrypb.Claim) bool { return getID(record) == id })
 }
 
 // listAddressClaims returns the first maxCount claims of candidates whose account or subject is address, in ascending
 // or descending order. It can include claims of another address with the same hash, so the caller checks the records.
 func (r *reader) listAddressClaims(address common.Address, candidates claimlog.Range, isDescending bool, maxCount int) ([]Sequence, error) {
+	if err := r.waitForClaims(candidates.Last); err != nil {
+		return nil, err
+	}
 	indexed, err := r.database.claims.Index.ListSequences(hashindex.Query{
 		Key: claimlog.HashAddress(address), FirstSequence: uint64(candidates.First), LastSequence: uint64(min(candidates.Last, r.counters.LastSequence)),
 		IsDescending: isDescending, MaxCount: maxCount,
@@ -72,16 +87,16 @@ func (r *reader) scanAddressClaims(address common.Address, candidates claimlog.R
 	}
 }
 
-// listCommonClaims returns the claims from first on that listAddressClaims has for both addresses. It skips in each list to
+// listCommonClaims returns the claims from first through last that listAddressClaims has for both addresses. It skips in each list to
 // the other's next claim, and omits what it has not reached after a bounded number of pages.
-func (r *reader) listCommonClaims(left, right common.Address, first Sequence) (shared []Sequence, _ error) {
+func (r *reader) listCommonClaims(left, right common.Address, first, last Sequence) (shared []Sequence, _ error) {
 	const pageSize, maxPageCount, maxSharedCount = 128, 128, 2048
-	for pageCount := 0; pageCount < maxPageCount && len(shared) < maxSharedCount; pageCount++ {
-		leftPage, err := r.listAddressClaims(left, claimlog.Range{First: first, Last: r.counters.LastSequence}, false, pageSize)
+	for pageCount := 0; first <= last && pageCount < maxPageCount && len(shared) < maxSharedCount; pageCount++ {
+		leftPage, err := r.listAddressClaims(left, claimlog.Range{First: first, Last: last}, false, pageSize)
 		if len(leftPage) == 0 || err != nil {
 			return shared, err
 		}
-		rightPage, err := r.listAddressClaims(right, claimlog.Range{First: leftPage[0], Last: r.counters.LastSequence}, false, pageSize)
+		rightPage, err := r.listAddressClaims(right, claimlog.Range{First: leftPage[0], Last: last}, false, pageSize)
 		if len(rightPage) == 0 || err != nil {
 			return shared, err
 		}

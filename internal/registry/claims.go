@@ -160,7 +160,12 @@ func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 	if err != nil {
 		return storedClaim{}, err
 	}
-	loaded := storedClaim{sequence: sequence, record: record}
+	return l.loadSettlement(storedClaim{sequence: sequence, record: record})
+}
+
+// loadSettlement returns loaded with its settlement, if it has one.
+func (l *claimLoader) loadSettlement(loaded storedClaim) (storedClaim, error) {
+	sequence := loaded.sequence
 	if terms := l.recentClaims.FindTerms(sequence); terms != nil && !terms.IsSettled {
 		return loaded, nil
 	}

@@ -28,16 +28,18 @@ type pendingNode struct {
 type pendingWrites struct {
 	keyspace.WriteBuffer
 	nodes []pendingNode
+	// writeRows is the result of addresstable.Table.TakeChanges.
+	writeRows func(put func(key, value []byte))
 }
 
 func (w *pendingWrites) discardWrites() {
 	w.ClearWrites()
 	clear(w.nodes)
-	w.nodes = w.nodes[:0]
+	w.nodes, w.writeRows = w.nodes[:0], nil
 }
 
-// commit is the part of a transaction's writes that no decision of the next transaction usually depends on: the wallet nodes, and
-// the pairs for Pebble. It runs beside that transaction, and at most one is unfinished at any time.
+// commit is the part of a transaction's writes that no decision of the next transaction usually depends on: the wallet nodes, the last
+// batch of its claims, and the pairs for Pebble. It runs beside that transaction, and at most one is unfinished at any time.
 //
 // The transaction's View is published at once. A read that needs one of these writes waits until done is closed, whether the
 // view or the writer makes it. So both see exactly their commit position, and a verdict rarely waits.
@@ -47,6 +49,8 @@ type commit struct {
 	done chan struct{}
 	// previousSequence is the last claim whose wallet node an earlier commit has written.
 	previousSequence Sequence
+	// claims is the last batch of claims through this commit, or nil if the files had all of them.
+	claims claimWaiter
 	// writeCounts has the number of the commit's writes to each table.
 	writeCounts [keyspace.TableCount]int
 
@@ -62,8 +66,8 @@ func newFinishedCommit(db *database) *commit {
 	return finished
 }
 
-// startCommit takes over writes, which belong to a transaction that began with previous. The caller must close the result.
-func (d *database) startCommit(writes *pendingWrites, previous *state) *commit {
+// startCommit takes over writes, which belong to a transaction that began with previous and ends with lastSequence. The caller must close the result.
+func (d *database) startCommit(writes *pendingWrites, previous *state, lastSequence Sequence) *commit {
 	d.waitForCommit()
 	started, extents := &commit{done: make(chan struct{}), previousSequence: previous.counters.LastSequence}, previous.extents
 	started.writeCounts = writes.CountWrites()
@@ -71,11 +75,15 @@ func (d *database) startCommit(writes *pendingWrites, previous *state) *commit {
 	for _, count := range started.writeCounts {
 		writeCount += count
 	}
+	finishClaims := d.writerCache.appender.TakeBatch()
+	started.claims = d.writerCache.appender.GetLastBatch()
 	run := func() {
 		defer close(started.done)
-		// The nodes come first, because Pebble may flush the extents at any time.
-		err := d.appendNodes(writes.nodes, &extents)
+		// The files come first, because Pebble may flush the extents at any time.
+		finishClaims()
+		err := cmp.Or(started.claims.WaitForClaims(lastSequence), d.appendNodes(writes.nodes, &extents))
 		if err == nil {
+			writes.writeRows(func(key, value []byte) { writes.AddWrite(pebble.InternalKeyKindSet, key, value) })
 			err = writes.CommitWrites()
 		}
 		writes.discardWrites()

@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/registry/addresstable"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -15,17 +16,15 @@ type EventVersion uint32
 // GetEventVersion returns the version of the proven events of wallet.
 func (r *reader) GetEventVersion(wallet common.Address) (EventVersion, error) {
 	row, err := r.getRow(wallet)
-	return EventVersion(row.MatchCount + 1), err
+	return getEventVersion(&row), err
 }
 
-// checkEventVersion returns EventsChanged unless subject has the version expected. It accepts a nil subject, and an expected of 0.
-func (r *reader) checkEventVersion(subject *common.Address, expected EventVersion) error {
-	if subject == nil || expected == 0 {
+func getEventVersion(row *addresstable.Row) EventVersion { return EventVersion(row.MatchCount + 1) }
+
+// checkEventVersion returns EventsChanged unless the wallet with row has the version expected, or that is 0.
+func checkEventVersion(row *addresstable.Row, expected EventVersion) error {
+	if expected == 0 || getEventVersion(row) == expected {
 		return nil
-	}
-	version, err := r.GetEventVersion(*subject)
-	if version == expected || err != nil {
-		return err
 	}
 	// The refusal is conclusive, because a version does not return within the lifetime of a request.
 	return apierror.FromProto("an event of the subject was proven after the read that returned event_version",

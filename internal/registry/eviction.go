@@ -68,6 +68,9 @@ func (v *View) FindPositions(sequence Sequence) (sealcodec.Positions, error) {
 	if sequence == 0 || sequence > v.GetEvictedThrough() {
 		return v.getClaimValue(claimlog.Positions, sequence)
 	}
+	if err := v.waitForClaims(sequence); err != nil {
+		return nil, err
+	}
 	positions, err := v.database.claims.ReadEvictedPositions(&v.extents, sequence)
 	if len(positions) == 0 && err == nil {
 		return v.tables.GetBytes(keyspace.KeptPositionsTable.MakeKey(uint64(sequence)))

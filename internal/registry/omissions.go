@@ -212,11 +212,15 @@ func (c storedClaim) isCoverage() bool {
 }
 
 func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedClaim, error) {
-	sequence, err := l.FindClaim(common.BytesToHash(omission.GetClaimId()))
+	id := common.BytesToHash(omission.GetClaimId())
+	found, err := l.findSealedClaim(id, 1)
 	if err != nil {
 		return storedClaim{}, err
 	}
-	return l.loadClaim(sequence)
+	if found.sequence == 0 {
+		return storedClaim{}, l.newUnsealedRefusal(id)
+	}
+	return l.loadSettlement(found)
 }
 
 // verifyOmission checks that the event of omission is in the scope of target, is attested, and is no member unless

@@ -17,16 +17,13 @@ func (t *transaction) prefetchSeals(seals []decodedSeal) {
 	addresses := make([]common.Address, 0, 2*prefetchedClaimCount)
 	for i := range seals {
 		record := &seals[i].record
-		index.PrefetchKey(queue, claimlog.HashID(getID(record)))
+		index.PrefetchKeys(queue, claimlog.HashID(getID(record)))
 		addresses = append(addresses, getAccount(record))
 		if subject := getSubject(record); subject != nil {
 			if t.database.walletVersions.PrefetchSlots(&t.cache.prefetches, walletversions.HashWallet(*subject)); *subject != getAccount(record) {
 				addresses = append(addresses, *subject)
 			}
 		}
-	}
-	for _, address := range addresses {
-		index.PrefetchKey(queue, claimlog.HashAddress(address))
 	}
 	t.addresses.PrefetchRows(queue, addresses)
 }

@@ -3,6 +3,8 @@ package registry_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -173,4 +175,32 @@ func TestEmptyClaimAddsFewBytesToABatch(t *testing.T) {
 	}
 	sizeOfOne := len(registry.EncodeSealBatch(nil, []*registry.Seal{seal}))
 	require.LessOrEqual(t, len(registry.EncodeSealBatch(nil, []*registry.Seal{seal, seal}))-sizeOfOne, 150)
+}
+
+// Other goroutines write and index the claims, in batches of 512.
+func TestApplyFindsClaimsThatAreStillBeingWritten(t *testing.T) {
+	source, random := newRegistry(t), rand.New(rand.NewPCG(1, 2))
+	var seals []*registry.Seal
+	for range 20 {
+		for range 100 {
+			seals = append(seals, source.BuildSeal(source.NewClaim(0, 20), firstEvent))
+		}
+		source.MustApply(source.EncodeSeals(seals[len(seals)-100:]...))
+		if random.IntN(7) == 0 {
+			source.MustApply(source.EncodeSeals(seals[random.IntN(len(seals))]))
+			require.Nil(t, source.Refute(seals[len(seals)-1-random.IntN(min(len(seals), 700))], firstEvent).Err)
+		}
+	}
+	require.Less(t, source.View().GetRegistry().GetOpenClaimCount(), uint64(len(seals)-1))
+	for _, entriesPerCall := range []int{len(source.Log), 7, 3} {
+		replica := registrytest.New(t)
+		for entries := range slices.Chunk(source.Log, entriesPerCall) {
+			replica.ReplayEntries(entries)
+			last := replica.View().LastSequence()
+			if last > 0 {
+				require.EqualValues(t, last, replica.GetClaim(seals[last-1].ID).GetSequence())
+			}
+		}
+		require.Equal(t, hashState(t, source), hashState(t, replica))
+	}
 }

@@ -113,8 +113,8 @@ func (s *Seal) hasSameContext(other *Seal) bool {
 // the body of each claim with members, and is nil if none has any. The command's Result has one element of Seals for each claim.
 func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 	batch := &registrypb.SealBatch{Pack: pack.toProto(), SealCount: uint32(len(seals))}
-	const typicalSealBytes = 768
-	encoder := sealcodec.Encoder{Encoded: make([]byte, 0, len(seals)*typicalSealBytes)}
+	const typicalSealBytes = 320
+	encoder := sealcodec.Encoder{Seals: make([]byte, 0, len(seals)*typicalSealBytes)}
 	var firstOfContext []*Seal
 	for _, seal := range seals {
 		contextIndex := slices.IndexFunc(firstOfContext, seal.hasSameContext)
@@ -129,6 +129,6 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence), EventVersion: uint32(seal.EventVersion),
 		})
 	}
-	batch.Seals = encoder.Encoded
+	batch.Seals, batch.Positions = encoder.Seals, encoder.Positions
 	return keyspace.AppendMessage(nil, &registrypb.Command{Kind: &registrypb.Command_SealBatch{SealBatch: batch}})
 }

@@ -160,9 +160,13 @@ func (w *WalletReader) findOpenWindowStart(sequence Sequence) (ClockReading, err
 
 // ListOpenSpans returns the spans of the open claims that account has bonded on wallet, within the bounds of listCommonClaims.
 func (v *View) ListOpenSpans(wallet, account common.Address) (spans []Span, _ error) {
+	row, err := v.getRow(wallet)
+	if err != nil {
+		return nil, err
+	}
 	loader := v.newClaimLoader()
 	defer loader.closeCursors()
-	sequences, err := v.listCommonClaims(wallet, account, v.OldestOpenSequence())
+	sequences, err := v.listCommonClaims(wallet, account, v.OldestOpenSequence(), Sequence(row.LastSequence))
 	for _, sequence := range sequences {
 		stored, err := loader.loadClaim(sequence)
 		if err != nil {

@@ -30,7 +30,7 @@ func newView(db *database, committed state, written *commit) *View {
 	db.references.Add(1)
 	db.evictionGuard.addViews(committed.GetEvictedThrough(), 1)
 	view := &View{
-		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: db.newReader(written)},
+		reader:     reader{state: committed, database: db, addresses: db.addresses.GetCommitted(), tables: db.newReader(written), pendingClaims: written.claims},
 		commit:     written,
 		superseded: make(chan struct{}),
 	}

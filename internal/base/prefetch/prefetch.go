@@ -22,6 +22,16 @@ func (q *Queue) AddUint64(word *atomic.Uint64) { q.wide = append(q.wide, word) }
 // AddByte queues a byte that no other goroutine writes.
 func (q *Queue) AddByte(target *byte) { q.bytes = append(q.bytes, target) }
 
+// LoadBytes reads each cache line of content, which no other goroutine writes.
+func (q *Queue) LoadBytes(content []byte) {
+	const cacheLineBytes = 64
+	sum := q.sum
+	for i := 0; i < len(content); i += cacheLineBytes {
+		sum += content[i]
+	}
+	q.sum = sum
+}
+
 // LoadWords reads the queued words, and empties q.
 func (q *Queue) LoadWords() {
 	for _, word := range q.narrow {

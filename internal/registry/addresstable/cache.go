@@ -139,10 +139,12 @@ func (c *cache) findRow(hash uint64, address common.Address, endOrdinal uint32) 
 	return Row{}, word.Load()&mask == 0
 }
 
-// prefetchSlots queues the slots in which a search for hash usually ends.
+// prefetchSlots queues the words with which a search for hash usually ends.
 func (c *cache) prefetchSlots(queue *prefetch.Queue, hash uint64) {
 	queue.AddUint64(&c.getSlot(hash).header)
 	queue.AddUint64(&c.getSlot(hash + 1).header)
+	word, _ := c.locateUncachedBit(hash)
+	queue.AddUint32(word)
 }
 
 // putRows stores the rows of changes after the delta with ordinal. It returns c, or the larger cache that replaces it. Readers can

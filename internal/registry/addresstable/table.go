@@ -58,7 +58,8 @@ type Table struct {
 	current       Version
 	unfoldedIndex int
 	lastLogNumber uint64
-	encodeBuffer  []byte
+	// encodeBuffer belongs to the results of TakeChanges, of which one runs at a time.
+	encodeBuffer []byte
 
 	fullDeltas chan *delta
 	// folded is the result of the latest fold, which signals foldFinished.
@@ -116,24 +117,30 @@ func (t *Table) PutRow(address common.Address, row Row) {
 	t.current.changeCount = newest.count
 }
 
-// WriteChanges calls put with the pairs that record the uncommitted changes. The writer must commit them to the database
-// atomically. key and value are valid only during the call.
-func (t *Table) WriteChanges(put func(key, value []byte)) {
+// TakeChanges commits the changes. Its result calls put with the pairs that record them, which the writer must commit to the database
+// atomically. That function may run on any goroutine, and key and value are valid only during the call of put.
+func (t *Table) TakeChanges() (write func(put func(key, value []byte))) {
 	const maxChangesPerValue = 4096
+	var values [][]change
 	for _, next := range t.current.deltas[t.unfoldedIndex:] {
 		for changes := range slices.Chunk(next.changes[next.committedCount:next.count], maxChangesPerValue) {
 			t.lastLogNumber++
-			t.encodeBuffer = appendChanges(t.encodeBuffer[:0], changes)
-			put(makeLogKey(t.lastLogNumber), t.encodeBuffer)
-			next.lastLogNumber = t.lastLogNumber
+			values, next.lastLogNumber = append(values, changes), t.lastLogNumber
 		}
 		next.committedCount = next.count
+	}
+	firstNumber := t.lastLogNumber + 1 - uint64(len(values))
+	return func(put func(key, value []byte)) {
+		for i, changes := range values {
+			t.encodeBuffer = appendChanges(t.encodeBuffer[:0], changes)
+			put(makeLogKey(firstNumber+uint64(i)), t.encodeBuffer)
+		}
 	}
 }
 
 // WaitForFolds must precede the first PutRow of each commit. It starts the folds that are due, and releases the deltas that have
 // been folded. It blocks only if more than maxFullDeltaCount are left, and in waitForCommit, which must return once the database
-// has the pairs of every WriteChanges.
+// has the pairs of every TakeChanges.
 func (t *Table) WaitForFolds(waitForCommit func()) error {
 	for {
 		deltas, folded := t.current.deltas, t.folded.Load()

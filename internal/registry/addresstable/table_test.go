@@ -85,7 +85,7 @@ func (f *fixture) commitChanges(changeCount int) {
 		f.PutRow(address, rows[address])
 	}
 	batch := f.database.NewBatch()
-	f.WriteChanges(func(key, value []byte) { require.NoError(f.t, batch.Set(key, value, nil)) })
+	f.TakeChanges()(func(key, value []byte) { require.NoError(f.t, batch.Set(key, value, nil)) })
 	require.NoError(f.t, batch.Set(commitNumberKey, fmt.Append(nil, len(f.history)), nil))
 	require.NoError(f.t, batch.Commit(pebble.NoSync))
 	f.history = append(f.history, rows)

@@ -28,27 +28,36 @@ func HashCondition(record *registrypb.Claim) uint64 {
 	return binary.BigEndian.Uint64(hash[:]) &^ 1
 }
 
-// IndexClaim lists the next claim under its id, its account, its subject and its condition.
-func (f *Files) IndexClaim(sequence Sequence, record *registrypb.Claim) error {
-	keys := append(make([]uint64, 0, 4), HashID(common.BytesToHash(record.GetId())), HashAddress(common.BytesToAddress(record.GetAccount())))
-	if subject := record.GetSubject(); len(subject) == common.AddressLength {
-		if key := HashAddress(common.Address(subject)); key != keys[1] {
-			keys = append(keys, key)
-		}
-	}
-	if record.GetIsConditional() {
-		if key := HashCondition(record); key != keys[0] {
-			keys = append(keys, key)
-		}
-	}
-	return f.Index.Add(uint64(sequence), keys...)
+// claimKeys is the distinct keys of one claim: its id, its account, its subject and its condition.
+type claimKeys struct {
+	keys  [4]uint64
+	count int
 }
 
-// IndexEncodedClaim is IndexClaim for a value of Records.
+func (k *claimKeys) getKeys() []uint64 { return k.keys[:k.count] }
+
+func listKeys(record *registrypb.Claim) claimKeys {
+	listed := claimKeys{keys: [4]uint64{HashID(common.BytesToHash(record.GetId())), HashAddress(common.BytesToAddress(record.GetAccount()))}, count: 2}
+	addKey := func(key uint64) {
+		if key != listed.keys[0] && key != listed.keys[1] {
+			listed.keys[listed.count], listed.count = key, listed.count+1
+		}
+	}
+	if subject := record.GetSubject(); len(subject) == common.AddressLength {
+		addKey(HashAddress(common.Address(subject)))
+	}
+	if record.GetIsConditional() {
+		addKey(HashCondition(record))
+	}
+	return listed
+}
+
+// IndexEncodedClaim lists the next claim, given its value of Records, under its keys.
 func (f *Files) IndexEncodedClaim(sequence uint64, value []byte) error {
 	var record registrypb.Claim
 	if err := record.UnmarshalVTUnsafe(value); err != nil {
 		return fmt.Errorf("%w: record of claim %d: %w", failstop.ErrCorrupt, sequence, err)
 	}
-	return f.IndexClaim(Sequence(sequence), &record)
+	listed := listKeys(&record)
+	return f.Index.Add(sequence, listed.getKeys()...)
 }

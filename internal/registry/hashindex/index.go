@@ -53,7 +53,7 @@ type Index struct {
 	// tablesMutex is never held during I/O. The last table, current, is the only one that changes.
 	tablesMutex sync.RWMutex
 	tables      []*table
-	current     *table
+	current     atomic.Pointer[table]
 	// runsMutex is held while runs are searched. The runs are consecutive, and a table is removed after its run and the next
 	// one are added. So the latest TableEntryCount entries are always in memory.
 	runsMutex sync.RWMutex
@@ -134,7 +134,7 @@ func runWorker[Task any](ctx context.Context, x *Index, tasks <-chan Task, work 
 
 // Add indexes the next sequence under keys, of which there are from 1 to maxKeyCount. They must be distinct.
 func (x *Index) Add(sequence uint64, keys ...uint64) error {
-	current := x.current
+	current := x.current.Load()
 	for _, key := range keys {
 		current.addEntry(entry{key, sequence})
 	}
@@ -150,16 +150,19 @@ func (x *Index) Add(sequence uint64, keys ...uint64) error {
 	}
 }
 
-// PrefetchKey queues the word with which Add begins for key. Only the goroutine that calls Add may call it.
-func (x *Index) PrefetchKey(queue *prefetch.Queue, key uint64) {
-	queue.AddUint32(x.current.getSlot(hashKey(key)))
+// PrefetchKeys queues the words with which Add, and a query of the newest sequences, begin for keys.
+func (x *Index) PrefetchKeys(queue *prefetch.Queue, keys ...uint64) {
+	current := x.current.Load()
+	for _, key := range keys {
+		queue.AddUint32(current.getSlot(hashKey(key)))
+	}
 }
 
 func (x *Index) appendTable(firstSequence uint64) {
-	x.current = newTable(firstSequence, x.config.TableEntryCount+maxKeyCount)
+	x.current.Store(newTable(firstSequence, x.config.TableEntryCount+maxKeyCount))
 	x.tablesMutex.Lock()
 	defer x.tablesMutex.Unlock()
-	x.tables = append(x.tables, x.current)
+	x.tables = append(x.tables, x.current.Load())
 }
 
 func (x *Index) flushTable(ctx context.Context, full *table) error {

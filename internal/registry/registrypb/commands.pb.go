@@ -509,6 +509,7 @@ type SealBatch struct {
 	SealCount uint32         `protobuf:"varint,3,opt,name=seal_count,json=sealCount,proto3" json:"seal_count,omitempty"`
 	// See package sealcodec.
 	Seals         []byte `protobuf:"bytes,4,opt,name=seals,proto3" json:"seals,omitempty"`
+	Positions     []byte `protobuf:"bytes,5,opt,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +568,13 @@ func (x *SealBatch) GetSealCount() uint32 {
 func (x *SealBatch) GetSeals() []byte {
 	if x != nil {
 		return x.Seals
+	}
+	return nil
+}
+
+func (x *SealBatch) GetPositions() []byte {
+	if x != nil {
+		return x.Positions
 	}
 	return nil
 }
@@ -1425,13 +1433,14 @@ const file_bcr_internal_registry_v1_commands_proto_rawDesc = "" +
 	"\x11OperatorCommandId\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc0\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xde\x01\n" +
 	"\tSealBatch\x12A\n" +
 	"\bcontexts\x18\x01 \x03(\v2%.bcr.internal.registry.v1.SealContextR\bcontexts\x12;\n" +
 	"\x04pack\x18\x02 \x01(\v2'.bcr.internal.registry.v1.PackReferenceR\x04pack\x12\x1d\n" +
 	"\n" +
 	"seal_count\x18\x03 \x01(\rR\tsealCount\x12\x14\n" +
-	"\x05seals\x18\x04 \x01(\fR\x05seals\"\xe6\x01\n" +
+	"\x05seals\x18\x04 \x01(\fR\x05seals\x12\x1c\n" +
+	"\tpositions\x18\x05 \x01(\fR\tpositions\"\xe6\x01\n" +
 	"\vSealContext\x12\x1f\n" +
 	"\vregistry_id\x18\x01 \x01(\fR\n" +
 	"registryId\x12\x1b\n" +

@@ -2,7 +2,9 @@
 // See journal/log-size.md.
 //
 //	seal: a bit for each number that differs from that of the previous seal (varint), the zigzag difference of each such number (varints),
-//	      claim id, account, salt, signature, subject unless it is absent or the account, members root unless there is no member, Positions, Events
+//	      claim id, account, salt, signature, subject unless it is absent or the account, members root unless there is no member, Events
+//
+// The Positions of the seals are concatenated apart from them. The thread that decodes a batch reads none, so its reads are sequential.
 package sealcodec
 
 import (
@@ -67,8 +69,8 @@ const subjectKindIndex = 15
 
 // Encoder encodes the seals of one batch.
 type Encoder struct {
-	Encoded  []byte
-	previous numbers
+	Seals, Positions []byte
+	previous         numbers
 }
 
 // AddSeal requires that each of the byte fields of seal.Claim has its full size, or is absent where the format omits it.
@@ -81,24 +83,27 @@ func (e *Encoder) AddSeal(seal *Seal) {
 			changedBits, differences = changedBits|1<<i, binary.AppendVarint(differences, int64(number-e.previous[i]))
 		}
 	}
-	e.Encoded, e.previous = append(binary.AppendUvarint(e.Encoded, changedBits), differences...), current
+	e.Seals, e.previous = append(binary.AppendUvarint(e.Seals, changedBits), differences...), current
+	e.Positions = append(e.Positions, seal.Positions...)
 	var subject []byte
 	if current[subjectKindIndex] == otherSubject {
 		subject = record.GetSubject()
 	}
-	for _, field := range [...][]byte{record.GetId(), record.GetAccount(), record.GetSalt(), record.GetSignature(), subject, record.GetMembersRoot(), seal.Positions, seal.Events} {
-		e.Encoded = append(e.Encoded, field...)
+	for _, field := range [...][]byte{record.GetId(), record.GetAccount(), record.GetSalt(), record.GetSignature(), subject, record.GetMembersRoot(), seal.Events} {
+		e.Seals = append(e.Seals, field...)
 	}
 }
 
 // Decoder is the inverse of an Encoder.
 type Decoder struct {
-	reader  byteReader
-	current numbers
+	reader, positions byteReader
+	current           numbers
 }
 
-// NewDecoder returns a decoder whose seals alias encoded.
-func NewDecoder(encoded []byte) Decoder { return Decoder{reader: byteReader{unread: encoded}} }
+// NewDecoder returns a decoder whose seals alias its arguments.
+func NewDecoder(seals, positions []byte) Decoder {
+	return Decoder{reader: byteReader{unread: seals}, positions: byteReader{unread: positions}}
+}
 
 // DecodeSeal replaces the content of record, and returns the next seal, whose Claim it is. No seal is valid after one that is not.
 func (d *Decoder) DecodeSeal(record *registrypb.Claim) (_ Seal, isValid bool) {
@@ -123,8 +128,8 @@ func (d *Decoder) DecodeSeal(record *registrypb.Claim) (_ Seal, isValid bool) {
 		record.MembersRoot = reader.readBytes(common.HashLength)
 	}
 	seal := Seal{
-		Claim: record, FirstUnseenSequence: n[4], ContextIndex: n[7], Positions: reader.readBytes(n[11]), Events: reader.readBytes(n[12]),
+		Claim: record, FirstUnseenSequence: n[4], ContextIndex: n[7], Positions: d.positions.readBytes(n[11]), Events: reader.readBytes(n[12]),
 		EventVersion: uint32(n[13]), AbsentAtIndex: n[14], IsAllWallet: n[subjectKindIndex] == allWallets,
 	}
-	return seal, !reader.isTruncated
+	return seal, !reader.isTruncated && !d.positions.isTruncated
 }

@@ -173,7 +173,7 @@ func TestSealsSurviveTheirEncodingAndATruncatedOneIsInvalid(t *testing.T) {
 		seals[i] = drawSeal(random)
 		encoder.AddSeal(&seals[i])
 	}
-	whole, truncated := sealcodec.NewDecoder(encoder.Encoded), sealcodec.NewDecoder(encoder.Encoded[:len(encoder.Encoded)-1])
+	whole, truncated := sealcodec.NewDecoder(encoder.Seals, encoder.Positions), sealcodec.NewDecoder(encoder.Seals[:len(encoder.Seals)-1], encoder.Positions)
 	var record registrypb.Claim
 	for i, expected := range seals {
 		_, isValid := truncated.DecodeSeal(&record)

@@ -19,7 +19,8 @@ const RulesVersion = 4
 func Encode(seal *registry.Seal, inlineBody []byte, external registry.PackReference) []byte {
 	var command registrypb.Command
 	batchErr := proto.Unmarshal(registry.EncodeSealBatch(nil, []*registry.Seal{seal}), &command)
-	record, context, decoder := new(registrypb.Claim), command.GetSealBatch().GetContexts()[0], sealcodec.NewDecoder(command.GetSealBatch().GetSeals())
+	batch := command.GetSealBatch()
+	record, context, decoder := new(registrypb.Claim), batch.GetContexts()[0], sealcodec.NewDecoder(batch.GetSeals(), batch.GetPositions())
 	batched, _ := decoder.DecodeSeal(record) // EncodeSealBatch has encoded it.
 	record.Signature, record.BodyOffset, record.BodySize, record.HasExternalBody = nil, 0, 0, record.GetMemberCount() > 0 && len(inlineBody) == 0
 	events, eventsErr := new(sealcodec.EventDecoder).DecodeEvents(seal.Claim.Filter, seal.Claim.Subject, batched.Events)
