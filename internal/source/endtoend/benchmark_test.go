@@ -47,6 +47,8 @@ type runningSource struct {
 	random  *rand.Rand
 	// routed, unless empty, sends the claims, as Go clients do that have all the URLs.
 	routed []*client.SourceSet
+	// interval, unless 0, is the time between the starts of two claims, whether or not earlier ones have ended.
+	interval time.Duration
 }
 
 type sampledWallet struct {
@@ -170,10 +172,15 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 	var callers sync.WaitGroup
 	startSeconds, startClientTime, startSegments := s.sumCPUSeconds(b), readCPUTime(b), countSegments()
 	b.ResetTimer()
+	loadStart, isLarge := time.Now(), make([]bool, b.N)
 	for range concurrency {
 		callers.Go(func() {
 			for i := int(startedCount.Add(1)) - 1; i < b.N; i = int(startedCount.Add(1)) - 1 {
 				start, service := time.Now(), s.services[i%len(s.urls)]
+				if s.interval > 0 {
+					start = loadStart.Add(time.Duration(i) * s.interval)
+					time.Sleep(time.Until(start))
+				}
 				if len(s.routed) > 0 {
 					service = s.routed[i%len(s.routed)]
 				}
@@ -186,10 +193,20 @@ func (s *runningSource) measureClaims(b *testing.B, concurrency int, getMemberCo
 					return
 				}
 				memberCount.Add(int64(response.GetClaim().GetMemberCount()))
+				isLarge[i] = response.GetClaim().GetMemberCount() > claim.MaxMembers/2
 			}
 		})
 	}
 	callers.Wait()
+	var largeLatencies []time.Duration
+	for i, latency := range latencies {
+		if isLarge[i] {
+			largeLatencies = append(largeLatencies, latency)
+		}
+	}
+	if slices.Sort(largeLatencies); len(largeLatencies) > 0 {
+		b.ReportMetric(largeLatencies[len(largeLatencies)*99/100].Seconds()*1e3, "large-p99-ms")
+	}
 	slices.Sort(latencies)
 	b.ReportMetric((s.sumCPUSeconds(b)-startSeconds)*1e6/float64(b.N), "source-cpu-µs/claim")
 	b.ReportMetric(float64((readCPUTime(b)-startClientTime).Microseconds())/float64(b.N), "client-cpu-µs/claim")
@@ -215,6 +232,11 @@ func BenchmarkRunningSource(b *testing.B) {
 	}
 	addClient()
 	b.Run("routed", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
+	b.Run("paced", func(b *testing.B) {
+		s.interval = 500 * time.Microsecond
+		defer func() { s.interval = 0 }()
+		s.measureClaims(b, 4*concurrency, drawMemberCount)
+	})
 	for range 3 {
 		addClient()
 	}
