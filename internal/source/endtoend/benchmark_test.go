@@ -233,7 +233,7 @@ func BenchmarkRunningSource(b *testing.B) {
 	addClient()
 	b.Run("routed", func(b *testing.B) { s.measureClaims(b, concurrency, drawMemberCount) })
 	b.Run("paced", func(b *testing.B) {
-		s.interval = 500 * time.Microsecond
+		s.interval = time.Millisecond
 		defer func() { s.interval = 0 }()
 		s.measureClaims(b, 4*concurrency, drawMemberCount)
 	})
