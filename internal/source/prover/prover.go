@@ -148,6 +148,9 @@ func (p *Prover) proveBlocks(ctx context.Context, query *groups.Query, blocks []
 // proveTasks waits for a worker before each task. Workers is a FIFO queue, so a small claim waits for at most one task of each large one.
 func (p *Prover) proveTasks(ctx context.Context, members *memberproof.Builder, query *groups.Query, blocks []index.HeightCount) error {
 	members.ReserveMembers(int(index.SumCounts(blocks)))
+	if len(blocks) > blocksPerTask {
+		p.Groups.PrefetchTables(blocks)
+	}
 	for task := range slices.Chunk(blocks, blocksPerTask) {
 		if err := p.Workers.Acquire(ctx, 1); err != nil {
 			return err

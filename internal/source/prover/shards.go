@@ -22,6 +22,9 @@ func (p *Prover) ProveOnCallersWorker(scope claim.Scope, blocks []index.HeightCo
 	members := takeBuilder(&p.smallBuilders)
 	defer p.smallBuilders.Put(members)
 	query := groups.NewQuery(scope)
+	if len(blocks) > blocksPerTask {
+		p.Groups.PrefetchTables(blocks)
+	}
 	for task := range slices.Chunk(blocks, blocksPerTask) {
 		if err := p.Groups.ProveMembers(members, query, task); err != nil {
 			return nil, err

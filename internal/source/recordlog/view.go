@@ -19,8 +19,8 @@ const (
 	extentsPerSample  = 64
 	minSampleInterval = time.Millisecond
 	uncachedDuration  = time.Second
-	// maxPrefetchBytes bounds the read of one extent, of which the caller may need only a part.
-	maxPrefetchBytes = 32 << 10
+	// maxPrefetchBytes bounds the read of one extent, of which the caller may need only a part. The rest faults one page at a time.
+	maxPrefetchBytes = 256 << 10
 )
 
 // Extent is a range of bytes within a file.
@@ -48,12 +48,17 @@ func (f *File) Prefetch(extents []Extent) {
 			f.loader.startLoading(f.File)
 		}
 	}
-	if len(extents) < 2 || now >= time.Duration(f.prefetchEndTime.Load()) {
+	if len(extents) < 2 || !f.WasRecentlyUncached() {
 		return
 	}
 	for _, extent := range extents {
 		_ = unix.Madvise(getPages(extent), unix.MADV_WILLNEED) // A hint that is refused changes no result.
 	}
+}
+
+// WasRecentlyUncached reports whether Prefetch now advises the kernel.
+func (f *File) WasRecentlyUncached() bool {
+	return time.Since(processStartTime) < time.Duration(f.prefetchEndTime.Load())
 }
 
 // View is the records of some heights, in mapped memory. The zero value is empty. It belongs to one goroutine, and reuses its buffers.
