@@ -20,7 +20,7 @@ const (
 	// those wait for their commit, so few of the short reads before it overlap.
 	claimsPerBatchedCall = 16
 	// The calls of a source divide among its shards, so their batches fill more slowly. See journal/claim-parts.md.
-	maxSourceBatchDelay = 20 * time.Millisecond
+	maxSourceBatchDelay = 40 * time.Millisecond
 	// streamEndTimeout is how long a batch without callers waits for the end of its response, which keeps the connection.
 	streamEndTimeout = 500 * time.Millisecond
 )
