@@ -169,3 +169,49 @@ In run D such a replica, with 25 to 50% withheld, was out of service for 3.3 and
 
 While the leader was down, the other four had 11 to 15% of their cores idle and sealed about 15,000 claims a second, before any throttle. In 46.6 s of CPU time on one of them, the verdicts on the claims of 10 s earlier took 12.8,
 Pebble's compactions 5.6, and the page faults of one growth of the address cache 4.7.
+
+## Each replica's own speed
+
+**Problem.** In the [fourth round](whole-book-with-packs.md#fourth-round) the crash cost 9 s of 47, and one return of seven took 14.3 s.
+
+### What the crash must cost
+
+A replica that applies r times the load, was away for A seconds and serves T seconds after it answers can have missed only r × T seconds of load. The other A + T − r × T seconds are lost, whenever the leader throttles.
+With A = 13, T = 6.2 and r = 1.45, as in run 14, that is 10.2 s, and T = 10 would make it 8.5 s. So pacing can gain little at that speed, and the cost ends at r = 2.6 for T = 8.
+
+A profile of a returning replica at 82cd6bb5 shows nothing to overlap. Its copy took 3.4 s of a return of 6.7 s, and left a backlog of 5,000 entries. Apply was 94 to 100% busy from its first call, with 7 or 8 calls a second, and 5.0 s of it
+were CPU time. Its log writes took a quarter of the time, beside it. It applied about 69 MB a second, against 110 in a process that had been running. So I changed neither the copy nor the batches: **only apply and the start can make the return faster.**
+
+### What was wrong in the pacing
+
+| Fault | Now |
+|---|---|
+| The limit during an absence used the leader's capacity. | Each replica reports its own with every Raft message, so a new leader knows its predecessor's. One that is out of service reports none, and is not waited for. |
+| A returning replica counted as slow below two thirds of the peak, which the queue of the election had just raised. It then got no slack at all. | It is judged by its own former capacity, and its rate is a moving average that starts there. |
+| The limit for a silent voter went on while it copied the log, since that sends no Raft message. | Any message ends it. |
+| The deadline was 6 s from its first busy interval, which wastes a fast apply. | It is 8 s from its first message, and the budget includes the replay. |
+
+The simulation keeps the leader down for 13 s, with an apply of 32,000 claims a second. Each cell is the time until it serves, and the share of the offered claims that were sealed in the 35 s from the crash, for seed 1.
+
+| The returning replica | Load, % of the others' capacity | Before | After |
+|---|---|---|---|
+| As fast as the others | 30 | 6.2 s; 100% | 6.5; 100 |
+| | 40 | 6.4; 89 | 7.9; 94 |
+| | 50 | 7.1; 82 | 8.0; 87 |
+| | 70 | 7.4; 72 | 8.0; 73 |
+| | 100 | 8.8; 60 | 9.1; 60 |
+| 1.5 times as fast | 60 | 6.2; 88 | 7.9; 96 |
+| Half as fast | 30 | **Over 22**; 100 | 7.9; 74 |
+| | 40 | **12.9**; 69 | 8.1; 67 |
+| | 50 | **14.9**; 59 | 9.0; 61 |
+| Half as fast, and out of service before the crash | 70 | Over 22; **86** | Over 22; 100 |
+| 40 to 110% after the crash, redrawn every 0.7 s | 40 | 9.3; 80 | 9.0; 84 |
+| | 50 | **18.2**; 87 | 9.1; 74 |
+| | 70 | **18.1**; 65 | 9.9; 64 |
+| | 80 | **Over 22**; 68 | **10.9**; 59 |
+| | 100 | **Over 22**; 52 | **13.9**; 46 |
+
+The row of 70% is the fourth round's case, and the seventh is probably run 17's. A replica that is slower after its start than before still misses the 10 s above 70% of the capacity, because it has then missed more than it can apply.
+
+A deadline of 8.5 s sealed up to two points more, and left too little margin for the last rows. My first version judged an absent voter by its capacity against the load's rate. That waited for a replica that had already been out of
+service, and sealed 50% in the tenth row. A least share of 0.2 during the absence gave 2,144 answers a second where `TestThrottledLeaderAnswersTheWritesThatItCommits` needs 3,200, so it stays a quarter.

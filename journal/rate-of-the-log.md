@@ -76,3 +76,32 @@ A replica must apply what it missed. In a run of the whole book, one was down fo
 A return within 10 s then needs an `Apply` of over three times the load, or a snapshot in place of the log. A replica also applies nothing while it copies the log.
 
 The cause of the two unready remote replicas is inferred. This machine's kernel has no `netem`, and the harness's delay has no TCP window, so confirming it needs separate machines.
+
+## Slow replicas whose speed varies
+
+In a run of the whole book at 82cd6bb5, the hosts of two replicas withheld 38 and 49%. Their apply was 75 to 100% busy, against 25 to 35% on the others. From the eighth second on, commands waited for slack or for the window nearly all of the time.
+Both replicas left service for up to 5.8 s, again and again, and the run sealed 29,000 claims a second.
+
+I modelled that with 16,000 closed-loop borrowers, who reach 43,000 claims a second, and followers whose speed is redrawn every 0.7 s from 60 to 140% of a mean. It showed two faults:
+
+- One interval decided whether a replica was slow, so near the threshold the cluster was throttled and lost the replica all the same.
+- Two slow replicas were both given up. One further failure then stops all writes until one has applied its backlog.
+
+A replica's rate is now a moving average. It counts as slow below 55% of the peak, and as healthy again at 75%. While so many lag that no voter is spare, the fastest of them replaces the peak, down to a quarter of it.
+With three voters that never applies, since the spare one would be the slowest.
+
+| Slow followers | Their mean speed, thousand claims a second | Before: rate; longest outage in 40 s | After |
+|---|---|---|---|
+| One | 18 | 43.1; 40 s | 43.1; 40 |
+| | 27 | 33.0; 33 | 36.9; 23 |
+| | 33 | 31.8; 5.6 | 32.8; 0 |
+| | 38 | 36.1; 2.5 | 36.8; 0 |
+| Two | 18 | 42.6; 40 | **16.2**; 4.7 |
+| | 27 | 28.2; 34 | 23.6; 3.9 |
+| | 33 | 30.1; 0 | 30.3; 1.5 |
+| | 40 | 35.7; 3.8 | 34.6; 0 |
+
+The spare voter is a real cost: two replicas at 40% of the load set the rate. I chose it because a rate at which one failure stops the writes is no capacity.
+The second row, at the threshold, is still throttled for part of the time in vain. The lower threshold also gave slack to a follower in a crash loop, and failed `TestCrashLoopBarelyInterruptsWrites`, so a restart now ends the measurement of a rate.
+
+I expected that appending at 90 or 97% of a lagging replica's rate, in place of 80%, would raise the mean. With one follower of 44,000 it gave 40.2 and 40.4 against 39.4, and with two 38.4 and 38.1 against 38.7, so it stays.

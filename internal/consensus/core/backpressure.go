@@ -198,6 +198,9 @@ func (c *Core) isFollowerBacklogFull(followerID uint64) bool {
 func (c *Core) sendWithBacklog(to uint64, lane lanes.Lane, message *pb.Message) {
 	c.state.reportedBacklogBytes = c.state.getApplyBacklogBytes()
 	message.ApplyBacklogBytes, message.AppliedIndex = c.state.reportedBacklogBytes, c.state.applied.Index
+	if c.startup.isRecovered && !c.state.isLagging {
+		message.ApplyCapacity = uint64(c.pacer.getApplyCapacity())
+	}
 	c.sendMessage(to, lane, message)
 }
 
@@ -220,6 +223,7 @@ func (c *Core) releaseBackpressure(appliedBytes uint64) {
 }
 
 func (c *Core) recordFollowerBacklog(from uint64, message *pb.Message) {
+	c.pacer.peerCapacities[from] = float64(message.GetApplyCapacity())
 	if c.leadership != nil {
 		sender := c.leadership.getFollower(from)
 		sender.applyBacklogBytes, sender.appliedIndex = message.GetApplyBacklogBytes(), message.GetAppliedIndex()

@@ -54,10 +54,15 @@ type follower struct {
 	// acknowledgedAt is the time of its last MsgAppResp that was no rejection.
 	acknowledgedAt    time.Duration
 	applyBacklogBytes uint64
-	// appliedIndex is the last one that it reported, and startAppliedIndex that at the start of the current slackInterval. 0 is unknown.
-	appliedIndex, startAppliedIndex uint64
-	// laggingSince is the start of the first of the consecutive slackIntervals in which it has lagged and applied entries, or 0.
-	laggingSince time.Duration
+	// appliedIndex is the last one that it reported. 0 is unknown.
+	appliedIndex uint64
+	// firstMessageAt is the time of its first message after a silence.
+	firstMessageAt, lastMessageAt time.Duration
+	// runID is that of its last probe during a recovery.
+	runID   uint64
+	catchUp catchUp
+	// absence is nil unless it is silent or returns.
+	absence *absence
 	// heardIDs is Message.HeardIds of its last message.
 	heardIDs []uint64
 	// retention is what the leader requests for it if it falls behind.

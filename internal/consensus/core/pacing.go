@@ -32,15 +32,17 @@ type pacer struct {
 	appliedBytes decayingSum
 	// recentBytes and recentSeconds are the size and the duration of the calls of Apply in the last applyCapacityPeriod.
 	recentBytes, recentSeconds decayingSum
-	flushDelay                 time.Duration // the result of the current Flush
-	throttled                  Throttled
+	// peerCapacities has the last Message.ApplyCapacity of each peer. A new leader thus knows that of its predecessor.
+	peerCapacities map[uint64]float64
+	flushDelay     time.Duration // the result of the current Flush
+	throttled      Throttled
 	// lastAcknowledgement is the last one sent, until a repetition of it has been dropped.
 	lastAcknowledgement acknowledgement
 }
 
 func newPacer(config *Config) pacer {
 	recent := decayingSum{period: applyCapacityPeriod}
-	return pacer{config: config, appliedBytes: decayingSum{period: applyRatePeriod}, recentBytes: recent, recentSeconds: recent}
+	return pacer{config: config, appliedBytes: decayingSum{period: applyRatePeriod}, recentBytes: recent, recentSeconds: recent, peerCapacities: map[uint64]float64{}}
 }
 
 func (p *pacer) recordApply(byteCount uint64, duration time.Duration) {

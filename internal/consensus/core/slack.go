@@ -2,25 +2,25 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
 const (
 	slackInterval = 500 * time.Millisecond
-	// minHealthyRateShare is the least share of the peak rate at which a lagging replica counts as healthy.
-	minHealthyRateShare = 2.0 / 3
-	// rateRetention is the least share of a lagging replica's rate that counts in the next interval, so that one garbage collection or
-	// mass settlement does not release the queued commands.
-	rateRetention = 0.85
+	// A lagging replica counts as slow from slowRateShare of the reference rate down, and as healthy again from healthyRateShare up.
+	slowRateShare, healthyRateShare = 0.55, 0.75
+	// Below minRateShare of the peak rate, a replica is slow whatever the reference rate.
+	minRateShare = 0.25
+	// intervalWeight is the weight of one interval in a replica's rate, so that one garbage collection or mass settlement does not release
+	// the queued commands. That rate counts for rateRetention after the replica has caught up.
+	intervalWeight, rateRetention = 0.25, 5 * time.Second
 	// The leader appends at the rate that lets such a replica catch up within catchUpDuration, and later within minCatchUpDuration.
 	catchUpDuration, minCatchUpDuration = 6 * time.Second, slackInterval
 	// That rate is within these shares of the replica's.
 	minCatchUpShare, maxCatchUpShare = 0.2, 0.8
 	// maxUrgentLagSeconds is the lag above which only maxCatchUpShare applies, since a lower rate would last until requests time out.
 	maxUrgentLagSeconds = 10
-	// The log that a silent voter misses approaches catchUpDuration of Apply with absenceTimeConstant, but at no less than minAbsenceShare of the
-	// capacity of Apply.
-	absenceTimeConstant, minAbsenceShare = 4 * time.Second, 0.25
 	// maxThrottledIntervals is the number of consecutive intervals after which the leader measures an unthrottled one.
 	maxThrottledIntervals = 4
 	// peakRetention is how long a peak rate counts.
@@ -30,12 +30,12 @@ const (
 // slack keeps a healthy replica in service at the highest load. The fastest majority sets the rate, so a replica that is only
 // slightly slower would fall behind for as long as the load lasts, and a failure would find the cluster without it.
 //
-// A replica that lags throughout a slackInterval works at its capacity, which the leader thus learns. If that is at least
-// minHealthyRateShare of the recent peak, the leader appends normal commands more slowly until the replica has caught up. The
-// commands that queue meanwhile then raise the peak toward the majority's capacity, which disqualifies a replica that is really slow.
+// A replica that lags throughout a slackInterval works at its capacity, which the leader thus learns. Unless that is slow beside
+// the recent peak, the leader appends normal commands more slowly until the replica has caught up. The commands that queue meanwhile then
+// raise the peak toward the majority's capacity, which disqualifies a replica that is really slow. If so many lag that no voter is
+// spare, the fastest of them replaces the peak: one further failure would stop all writes until it had caught up.
 //
-// No later limit can shorten the time in which a restarted voter applies what it has missed. So the leader also limits that amount, for as
-// long as it retains the log for a restart (maxRetainedLag). That has no effect below minAbsenceShare.
+// A voter that was silent is judged by its absence instead, because the queue of an election also raises the peak.
 //
 // Each limit is a rate, so a replica that stalls stops no write. See journal/rate-of-the-log.md and journal/catch-up.md.
 type slack struct {
@@ -47,8 +47,22 @@ type slack struct {
 	peakRate, maxRate      float64
 	peakAt, throttledUntil time.Duration
 	throttledCount         int
-	// catchUpRates has the recent rate of each voter that lags, and 0 for the others.
-	catchUpRates map[uint64]float64
+}
+
+// catchUp is the progress of one voter's Apply, as the leader measured it at the end of the last slackInterval.
+type catchUp struct {
+	// appliedIndex is 0 if it is unknown.
+	appliedIndex uint64
+	lagBytes     float64
+	// isBusy reports that the voter lagged throughout the interval, in which it applied intervalRate.
+	isBusy       bool
+	intervalRate float64
+	// laggingSince is the start of the consecutive intervals in which it has been busy, or 0.
+	laggingSince time.Duration
+	// rate is the moving average of such intervals, or 0. The last one ended at measuredAt.
+	rate       float64
+	measuredAt time.Duration
+	isSlow     bool
 }
 
 func (s *slack) recordAppend(now time.Duration, batchBytes uint64) {
@@ -59,44 +73,86 @@ func (s *slack) recordAppend(now time.Duration, batchBytes uint64) {
 
 // adjustSlack sets maxRate at the end of each interval.
 func (l *leadership) adjustSlack(now time.Duration) {
-	s, log := &l.slack, l.core.log
+	s := &l.slack
 	if now-s.startedAt < slackInterval {
 		return
 	}
-	seconds := (now - s.startedAt).Seconds()
-	committedBytes := l.getLagBytes(s.startIndex)
-	if rate := committedBytes / seconds; rate > s.peakRate || now-s.peakAt > peakRetention {
+	if rate := l.getLagBytes(s.startIndex) / (now - s.startedAt).Seconds(); rate > s.peakRate || now-s.peakAt > peakRetention {
 		s.peakRate, s.peakAt = rate, now
 	}
-	// A replica stays ready up to four times this lag, and becomes ready again at this one.
-	minLagBytes := float64(l.core.getMaxLagBytes() / 4)
 	l.getFollower(l.core.config.ID).appliedIndex = l.core.state.applied.Index
-	isLoaded := s.peakRate > minLagBytes // No healthy replica lags behind a slower log.
-	s.maxRate = 0
-	catchUpRates := map[uint64]float64{}
-	for _, id := range l.core.state.membership.GetVoters() {
-		voter := l.getFollower(id)
-		startLagBytes, lagBytes := l.getLagBytes(voter.startAppliedIndex), l.getLagBytes(voter.appliedIndex)
-		isBusy := voter.startAppliedIndex != 0 && startLagBytes-committedBytes > minLagBytes && lagBytes > minLagBytes
-		rate := (startLagBytes - lagBytes) / seconds
-		if !isBusy || rate <= 0 {
-			voter.laggingSince, rate = 0, 0
-		} else {
-			voter.laggingSince, rate = cmp.Or(voter.laggingSince, s.startedAt), max(rate, rateRetention*s.catchUpRates[id])
-		}
-		if catchUpRates[id] = rate; isLoaded && rate > minHealthyRateShare*s.peakRate {
-			s.limitForCatchUp(rate, lagBytes/rate, max(voter.laggingSince+catchUpDuration-now, minCatchUpDuration))
-		}
-		if isLoaded && id != l.core.config.ID && now < voter.retention.expiresAt && now-l.core.quorum.heardAt[id] > slackInterval {
-			s.limitForAbsence(l.core.pacer.getApplyCapacity(), l.getLagBytes(max(voter.retention.afterIndex, voter.appliedIndex)))
-		}
-		voter.startAppliedIndex = voter.appliedIndex
+	isLoaded := s.peakRate > l.getMinLagBytes() // No healthy replica lags behind a slower log.
+	voterIDs := l.core.state.membership.GetVoters()
+	for _, id := range voterIDs {
+		l.measureCatchUp(l.getFollower(id), now)
+		l.observeAbsence(id, now)
 	}
-	s.startedAt, s.startIndex, s.catchUpRates = now, log.CommitIndex, catchUpRates
+	s.maxRate = 0
+	referenceRate := l.getReferenceRate(voterIDs)
+	for _, id := range voterIDs {
+		voter := l.getFollower(id)
+		progress := &voter.catchUp
+		progress.judgeRate(referenceRate, s.peakRate)
+		switch {
+		case !isLoaded:
+		case voter.absence != nil:
+			s.limitForAbsence(voter.absence, now)
+		case progress.isBusy && progress.intervalRate > 0 && !progress.isSlow:
+			s.limitForCatchUp(progress.rate, progress.lagBytes, progress.laggingSince+catchUpDuration-now)
+		}
+	}
+	s.startedAt, s.startIndex = now, l.core.log.CommitIndex
 	if s.throttledCount++; s.maxRate == 0 || s.throttledCount > maxThrottledIntervals {
 		s.maxRate, s.throttledUntil, s.throttledCount = 0, 0, 0
 	}
 }
+
+// getReferenceRate returns the highest rate at which a majority and one further voter can follow the log. That spare voter is never the
+// slowest of all, which must not set the rate.
+func (l *leadership) getReferenceRate(voterIDs []uint64) float64 {
+	var rates []float64
+	for _, id := range voterIDs {
+		if voter := l.getFollower(id); voter.catchUp.rate > 0 && voter.absence == nil {
+			rates = append(rates, voter.catchUp.rate)
+		}
+	}
+	slices.Sort(rates)
+	if spareIndex := (len(voterIDs)-1)/2 - 1; spareIndex > 0 && spareIndex < len(rates) {
+		return min(rates[spareIndex], l.slack.peakRate)
+	}
+	return l.slack.peakRate
+}
+
+func (l *leadership) measureCatchUp(voter *follower, now time.Duration) {
+	progress, minLagBytes := &voter.catchUp, l.getMinLagBytes()
+	startLagBytes, lagBytes := l.getLagBytes(progress.appliedIndex), l.getLagBytes(voter.appliedIndex)
+	progress.intervalRate = max(startLagBytes-lagBytes, 0) / (now - l.slack.startedAt).Seconds()
+	progress.isBusy = progress.appliedIndex != 0 && startLagBytes-l.getLagBytes(l.slack.startIndex) > minLagBytes && lagBytes > minLagBytes
+	progress.appliedIndex, progress.lagBytes = voter.appliedIndex, lagBytes
+	if !progress.isBusy {
+		if progress.laggingSince = 0; now-progress.measuredAt > rateRetention {
+			progress.rate = 0
+		}
+		return
+	}
+	progress.rate = averageRate(cmp.Or(progress.rate, progress.intervalRate), progress.intervalRate)
+	progress.laggingSince, progress.measuredAt = cmp.Or(progress.laggingSince, l.slack.startedAt), now
+}
+
+func (c *catchUp) judgeRate(referenceRate, peakRate float64) {
+	share := slowRateShare
+	if c.isSlow {
+		share = healthyRateShare
+	}
+	c.isSlow = c.rate > 0 && c.rate < max(share*referenceRate, minRateShare*peakRate)
+}
+
+func averageRate(rate, intervalRate float64) float64 {
+	return rate + intervalWeight*(intervalRate-rate)
+}
+
+// getMinLagBytes returns the lag at which a replica becomes ready again. It stays ready up to four times that.
+func (l *leadership) getMinLagBytes() float64 { return float64(l.core.getMaxLagBytes() / 4) }
 
 // getLagBytes returns the size of the committed entries after index. It estimates the compacted ones.
 func (l *leadership) getLagBytes(index uint64) float64 {
@@ -105,26 +161,16 @@ func (l *leadership) getLagBytes(index uint64) float64 {
 	return float64(log.GetSizeBetween(min(index, log.CommitIndex), log.CommitIndex) + compactedCount*l.core.getMeanEntryBytes())
 }
 
-// limitForCatchUp lowers maxRate for a replica that applies at replicaRate, needs lagSeconds for the committed entries, and should have
-// caught up after remaining.
-func (s *slack) limitForCatchUp(replicaRate, lagSeconds float64, remaining time.Duration) {
+// limitForCatchUp lowers maxRate for a replica that applies at replicaRate, lacks lagBytes, and should have caught up after remaining.
+func (s *slack) limitForCatchUp(replicaRate, lagBytes float64, remaining time.Duration) {
 	share := maxCatchUpShare
-	if lagSeconds <= maxUrgentLagSeconds {
-		share = min(max(1-lagSeconds/remaining.Seconds(), minCatchUpShare), maxCatchUpShare)
+	if lagSeconds := lagBytes / replicaRate; lagSeconds <= maxUrgentLagSeconds {
+		share = min(max(1-lagSeconds/max(remaining, minCatchUpDuration).Seconds(), minCatchUpShare), maxCatchUpShare)
 	}
 	if share < maxCatchUpShare {
 		s.throttledCount = 0 // The queued commands of an unthrottled interval would undo most of the gain.
 	}
 	s.lowerMaxRate(share * replicaRate)
-}
-
-// limitForAbsence lowers maxRate for a silent voter that lacks lagBytes. applyCapacity is the leader's, in bytes a second.
-func (s *slack) limitForAbsence(applyCapacity, lagBytes float64) {
-	remainingBytes := applyCapacity*catchUpDuration.Seconds() - lagBytes
-	if rate := max(remainingBytes/absenceTimeConstant.Seconds(), minAbsenceShare*applyCapacity); rate > 0 && rate < s.peakRate {
-		s.throttledCount = 0
-		s.lowerMaxRate(rate)
-	}
 }
 
 func (s *slack) lowerMaxRate(rate float64) { s.maxRate = min(cmp.Or(s.maxRate, rate), rate) }

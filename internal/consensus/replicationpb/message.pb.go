@@ -160,6 +160,8 @@ type Message struct {
 	ApplyBacklogBytes uint64 `protobuf:"varint,13,opt,name=apply_backlog_bytes,json=applyBacklogBytes,proto3" json:"apply_backlog_bytes,omitempty"`
 	// The sender's applied index. It accompanies apply_backlog_bytes.
 	AppliedIndex uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The bytes of log that the sender applies in a second of Apply, or 0 while it is behind. It accompanies apply_backlog_bytes.
+	ApplyCapacity uint64 `protobuf:"varint,26,opt,name=apply_capacity,json=applyCapacity,proto3" json:"apply_capacity,omitempty"`
 	// The time since the leader last committed an entry or last heard the receiver, whichever is longer. It
 	// accompanies a leader's raft.
 	ContactAgeMs uint64 `protobuf:"varint,14,opt,name=contact_age_ms,json=contactAgeMs,proto3" json:"contact_age_ms,omitempty"`
@@ -375,6 +377,13 @@ func (x *Message) GetApplyBacklogBytes() uint64 {
 func (x *Message) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Message) GetApplyCapacity() uint64 {
+	if x != nil {
+		return x.ApplyCapacity
 	}
 	return 0
 }
@@ -1833,7 +1842,7 @@ var File_bcr_internal_replication_v1_message_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"\n" +
-	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xce\v\n" +
+	")bcr/internal/replication/v1/message.proto\x12\x1bbcr.internal.replication.v1\x1a%bcr/internal/replication/v1/log.proto\"\xf5\v\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12@\n" +
 	"\aforward\x18\x02 \x01(\v2$.bcr.internal.replication.v1.ForwardH\x00R\aforward\x12V\n" +
@@ -1862,7 +1871,8 @@ const file_bcr_internal_replication_v1_message_proto_rawDesc = "" +
 	"deposition\x18\x17 \x01(\v2'.bcr.internal.replication.v1.DepositionH\x00R\n" +
 	"deposition\x12.\n" +
 	"\x13apply_backlog_bytes\x18\r \x01(\x04R\x11applyBacklogBytes\x12#\n" +
-	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\x12$\n" +
+	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\x12%\n" +
+	"\x0eapply_capacity\x18\x1a \x01(\x04R\rapplyCapacity\x12$\n" +
 	"\x0econtact_age_ms\x18\x0e \x01(\x04R\fcontactAgeMs\x12!\n" +
 	"\fcommit_index\x18\x14 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\n" +

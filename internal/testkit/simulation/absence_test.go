@@ -57,3 +57,55 @@ func TestOnlyABoundedAmountOfSeriesCommandsPassesTheQueue(t *testing.T) {
 	require.NotNil(t, burst[0].result)
 	require.Nil(t, burst[len(burst)-1].result)
 }
+
+func TestKilledLeaderOfHalfTheCapacityServesWithinTenSeconds(t *testing.T) {
+	c := startScaledCluster(t, getLANLatency, 2*baseCapacity)
+	killed, _ := c.getRoles()
+	killed.extraEntryApplyDelay = c.entryApplyDelay
+	c.startLoadMeter(baseCapacity * 6 / 10)
+	c.runFor(3 * time.Second)
+	killed.killProcess()
+	c.runFor(13 * time.Second)
+	killed.startProcess()
+	require.True(t, c.runUntil(10*time.Second, killed.isReady))
+}
+
+func TestReturnAtAQuarterOfTheCapacityDelaysNoWrite(t *testing.T) {
+	c := startScaledCluster(t, getLANLatency, 4*baseCapacity)
+	meter := c.startLoadMeter(baseCapacity)
+	c.runFor(3 * time.Second)
+	killed, followers := c.getRoles()
+	killed.killProcess()
+	c.runFor(2 * time.Second)
+	c.scheduleEvent(11*time.Second, killed.startProcess)
+	meter.requireLoad(21*time.Second, loadResult{claimsPerSecond: 0.99 * baseCapacity, p99Latency: 100 * time.Millisecond}, followers)
+	require.True(t, killed.isReady())
+}
+
+func TestAbsenceOfAReplicaThatWasOutOfServiceDelaysNoWrite(t *testing.T) {
+	c := startScaledCluster(t, getLANLatency, baseCapacity)
+	_, followers := c.getRoles()
+	slow := followers[0]
+	slow.extraEntryApplyDelay = 3 * c.entryApplyDelay / 2
+	meter := c.startLoadMeter(baseCapacity * 8 / 10)
+	c.runFor(6 * time.Second)
+	require.False(t, slow.isReady())
+	slow.killProcess()
+	c.runFor(4 * time.Second)
+	meter.requireLoad(8*time.Second, loadResult{claimsPerSecond: 0.79 * baseCapacity, p99Latency: 100 * time.Millisecond}, c.listHostsExcept(slow))
+}
+
+// Without them, one failure would stop all writes until one of them had applied its backlog.
+func TestTwoSlowFollowersKeepReturningToService(t *testing.T) {
+	c := startScaledCluster(t, getLANLatency, baseCapacity)
+	_, followers := c.getRoles()
+	for _, slow := range followers[:2] {
+		slow.extraEntryApplyDelay = 3 * c.entryApplyDelay / 2
+	}
+	meter := c.startLoadMeter(baseCapacity * 8 / 10)
+	c.runFor(5 * time.Second)
+	for range 3 {
+		meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: 0.2 * baseCapacity, p99Latency: 5100 * time.Millisecond}, followers[2:])
+		require.True(t, c.runUntil(8*time.Second, func() bool { return followers[0].isReady() && followers[1].isReady() }))
+	}
+}
