@@ -45,6 +45,23 @@ func TestFailedReplicaGetsOneCallForEachPenaltyUntilItAnswers(t *testing.T) {
 	})
 }
 
+func TestSlowReplicaIsAvoidedOnlyWhileItIsAnOutlier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := balancer{replicas: make([]replicaLoad, 3)}
+		for index, latency := range []time.Duration{40, 50, 100} {
+			load.recordReadLatency(index, latency*time.Millisecond)
+		}
+		require.Equal(t, []int{300, 300, 0}, load.startAttempts(600))
+		require.False(t, load.isOverloaded(0, multiplex.MaxCallCount), "a slow replica is idle, but no alternative")
+		time.Sleep(slowPenalty)
+		require.Equal(t, []int{0, 0, 10}, load.startAttempts(10), "it is measured again")
+		load.recordReadLatency(2, 100*time.Millisecond)
+		require.Equal(t, []int{5, 5, 0}, load.startAttempts(10))
+		load.recordReadLatency(1, 200*time.Millisecond)
+		require.Equal(t, []int{0, 0, 10}, load.startAttempts(10), "the others have become as slow")
+	})
+}
+
 func TestOpenBatchAttractsCallsOnlyWithinOneBatchOfTheOtherReplicas(t *testing.T) {
 	const procedure = "/procedure"
 	replicas := replicaSet{load: balancer{replicas: make([]replicaLoad, 2)}, multiplexers: map[string][]*multiplexer{procedure: {{}, {}}}}

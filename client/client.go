@@ -35,7 +35,8 @@ const (
 // Config configures a Client.
 type Config struct {
 	// ReplicaURLs are tried in order, from a random one. Sequential calls stay with a replica until it fails, or is silent
-	// for 500 ms while another answers. Concurrent claims and verdicts go to the replica with the fewest calls in flight.
+	// for 500 ms while another answers. Concurrent claims and verdicts go to the replica with the fewest calls in flight,
+	// and avoid one that answers much later than the others.
 	//
 	// Every call fails with WrongRegistry if two of them serve different registries or epochs. Without RegistryID, calls also
 	// fail with Unavailable until each URL has answered once, or is the client URL of a member according to one that has.
@@ -77,7 +78,7 @@ type Config struct {
 // For streams use FollowVerdicts, FollowDecisions and FollowSweep, which resume after a failure.
 //
 // Concurrent small calls of the methods that Multiplex accepts share HTTP requests, which delays one by at
-// most 4 ms. Each keeps its own result, timeout and retries.
+// most 12 ms. Each keeps its own result, timeout and retries.
 type Client struct {
 	bcrv1connect.RegistryServiceClient
 	config         Config

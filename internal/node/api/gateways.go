@@ -38,7 +38,7 @@ func (s *writeService) handleGatewayStatus(context.Context, uint64, []byte) ([]b
 			status.Checkpoint = checkpoint.ToProto()
 		}
 		replicaStatus := s.config.Replica.GetStatus()
-		status.LeaderId = replicaStatus.LeaderID
+		status.LeaderId, status.ReadDelayNs = replicaStatus.LeaderID, uint64(s.readDelay.Get())
 		for _, member := range replicaStatus.Membership.Members {
 			status.PeerAddresses[member.ID] = member.PeerAddress
 		}

@@ -95,6 +95,19 @@ func TestLeaderGetsOnlyABatchThatEveryFollowerHasFailed(t *testing.T) {
 	}
 }
 
+func TestSlowFollowerGetsOnlyABatchThatEveryOtherReplicaHasFailed(t *testing.T) {
+	replicas := &replicaSet{latest: &sealingpb.ReplicaStatus{LeaderId: 1}, ready: map[*upstream]struct{}{
+		{id: 1, readDelay: 30 * time.Millisecond}: {}, {id: 2, readDelay: 100 * time.Millisecond}: {}, {id: 3, readDelay: 50 * time.Millisecond, candidateCount: 100}: {},
+	}}
+	attemptCounts := map[uint64]int{}
+	for _, expectedID := range []uint64{3, 1, 2} {
+		selected, _, err := replicas.selectUpstream(1, attemptCounts)
+		require.NoError(t, err)
+		require.Equal(t, expectedID, selected.id)
+		attemptCounts[selected.id]++
+	}
+}
+
 func TestGatewayStopsInAnotherRegistryEpoch(t *testing.T) {
 	var failure error
 	cache := &headerCache{fail: func(err error) { failure = err }}

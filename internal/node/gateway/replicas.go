@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/outlier"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/sealing"
 	"github.com/wuyan-lending/bcr/internal/node/sealing/sealingpb"
@@ -60,9 +61,11 @@ type upstream struct {
 	id uint64
 	// reachableCtx ends when the replica fails to answer a poll.
 	reachableCtx context.Context
-	// candidateCount counts those in flight, and answerTime is the end of the last batch. replicaSet.mutex guards them.
+	// candidateCount counts those in flight, answerTime is the end of the last batch, and readDelay is that of the last status.
+	// replicaSet.mutex guards them.
 	candidateCount int
 	answerTime     time.Time
+	readDelay      time.Duration
 }
 
 func newReplicaSet(endpoint peerTransport, followStatus func(previous, next *sealingpb.ReplicaStatus) bool, metrics prometheus.Registerer) *replicaSet {
@@ -202,7 +205,7 @@ func (s *replicaSet) recordStatus(ctx context.Context, target *upstream, status 
 		s.latest = status
 		s.setMembers(ctx, status.GetPeerAddresses())
 	}
-	s.ready[target], s.lastReadyTime = struct{}{}, time.Now()
+	s.ready[target], s.lastReadyTime, target.readDelay = struct{}{}, time.Now(), time.Duration(status.GetReadDelayNs())
 }
 
 // checkReady fails once no replica has been ready for retryTimeout. Until then claims wait, as through an election.
@@ -220,8 +223,8 @@ func (s *replicaSet) newRefusal() error {
 	return apierror.New(apierror.Unavailable, "no replica accepts claims from this gateway: %v", s.lastFailure)
 }
 
-// sendCandidates sends one batch to the ready replica that has failed it least often, and among those to the follower with the
-// fewest candidates in flight. It adds that replica to attemptCounts.
+// sendCandidates sends one batch to the ready replica that has failed it least often. Among those it prefers one that is not slow,
+// then a follower, and then the fewest candidates in flight. It adds that replica to attemptCounts.
 func (s *replicaSet) sendCandidates(lane lanes.Lane, candidates []*sealing.Candidate, attemptCounts map[uint64]int) ([]sealing.Outcome, error) {
 	target, registryEpoch, err := s.selectUpstream(len(candidates), attemptCounts)
 	if err != nil {
@@ -252,14 +255,23 @@ func (s *replicaSet) selectUpstream(candidateCount int, attemptCounts map[uint64
 	if len(s.ready) == 0 {
 		return nil, 0, s.newRefusal()
 	}
-	countLeader := func(target *upstream) int { // Its processors and its link bound the rate of the log.
-		if target.id == s.latest.GetLeaderId() {
+	var readDelays []time.Duration
+	for target := range s.ready {
+		readDelays = append(readDelays, target.readDelay)
+	}
+	maxReadDelay := outlier.ComputeLimit(readDelays)
+	getPenalty := func(target *upstream) int {
+		switch {
+		case target.readDelay > maxReadDelay:
+			return 2
+		case target.id == s.latest.GetLeaderId(): // Its processors and its link bound the rate of the log.
 			return 1
+		default:
+			return 0
 		}
-		return 0
 	}
 	selected := slices.MinFunc(slices.Collect(maps.Keys(s.ready)), func(left, right *upstream) int {
-		return cmp.Or(attemptCounts[left.id]-attemptCounts[right.id], countLeader(left)-countLeader(right), left.candidateCount-right.candidateCount)
+		return cmp.Or(attemptCounts[left.id]-attemptCounts[right.id], getPenalty(left)-getPenalty(right), left.candidateCount-right.candidateCount)
 	})
 	selected.candidateCount += candidateCount
 	return selected, s.latest.GetRegistryEpoch(), nil

@@ -33,6 +33,8 @@ type ReplicaStatus struct {
 	// The peer address of each member, by replica id.
 	PeerAddresses map[uint64]string `protobuf:"bytes,5,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	LeaderId      uint64            `protobuf:"varint,6,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// How long the replica's recent linearizable reads have waited for its state.
+	ReadDelayNs   uint64 `protobuf:"varint,7,opt,name=read_delay_ns,json=readDelayNs,proto3" json:"read_delay_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *ReplicaStatus) GetPeerAddresses() map[uint64]string {
 func (x *ReplicaStatus) GetLeaderId() uint64 {
 	if x != nil {
 		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetReadDelayNs() uint64 {
+	if x != nil {
+		return x.ReadDelayNs
 	}
 	return 0
 }
@@ -717,7 +726,7 @@ var File_bcr_internal_sealing_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"%bcr/internal/sealing/v1/gateway.proto\x12\x17bcr.internal.sealing.v1\x1a\x13bcr/v1/errors.proto\x1a\x12bcr/v1/types.proto\"\xfa\x02\n" +
+	"%bcr/internal/sealing/v1/gateway.proto\x12\x17bcr.internal.sealing.v1\x1a\x13bcr/v1/errors.proto\x1a\x12bcr/v1/types.proto\"\x9e\x03\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0eregistry_epoch\x18\x02 \x01(\x04R\rregistryEpoch\x122\n" +
@@ -726,7 +735,8 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"checkpoint\x12*\n" +
 	"\x11last_good_heights\x18\x04 \x03(\x04R\x0flastGoodHeights\x12`\n" +
 	"\x0epeer_addresses\x18\x05 \x03(\v29.bcr.internal.sealing.v1.ReplicaStatus.PeerAddressesEntryR\rpeerAddresses\x12\x1b\n" +
-	"\tleader_id\x18\x06 \x01(\x04R\bleaderId\x1a@\n" +
+	"\tleader_id\x18\x06 \x01(\x04R\bleaderId\x12\"\n" +
+	"\rread_delay_ns\x18\a \x01(\x04R\vreadDelayNs\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x02\n" +
