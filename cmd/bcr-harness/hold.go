@@ -26,5 +26,6 @@ func newHoldCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&held.StalledRefutationCount, "stalled-refutations", 0, "requests without a body on each replica")
 	command.Flags().IntVar(&held.SweepStreamCount, "sweep-streams", 0, "subscriptions on each replica")
+	command.Flags().IntVar(&held.FloodingHostCount, "flooding-hosts", 0, "hosts that send failing refutations to each replica")
 	return command
 }

@@ -15,11 +15,11 @@ import (
 
 const reconnectDelay = 500 * time.Millisecond
 
-// Host is the last byte of a client's address in 127.0.0.0/24. Other clients have the address of Host 1.
-type Host byte
+// Host is the last two bytes of a client's address in 127.0.0.0/16. Other clients have the address of Host 1.
+type Host uint16
 
 func (h Host) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(h))}}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, byte(h>>8), byte(h))}}
 	return dialer.DialContext(ctx, network, address)
 }
 

@@ -12,6 +12,8 @@ type HeldRequests struct {
 	StalledRefutationCount int
 	// SweepStreamCount is divided between Hosts 1 and 2.
 	SweepStreamCount int
+	// FloodingHostCount is that of FloodRefutations.
+	FloodingHostCount int
 }
 
 // Run holds the requests until ctx ends.
@@ -22,6 +24,7 @@ func (r HeldRequests) Run(ctx context.Context, replicaURLs []string) {
 		clients.Go(func() { Host(1).HoldSweepStreams(ctx, url, r.SweepStreamCount/2) })
 		clients.Go(func() { Host(2).HoldSweepStreams(ctx, url, r.SweepStreamCount/2) })
 		clients.Go(func() { Host(3).StallRefutations(ctx, url, r.StalledRefutationCount) })
+		clients.Go(func() { FloodRefutations(ctx, url, r.FloodingHostCount) })
 	}
 }
 
@@ -31,7 +34,10 @@ func (r HeldRequests) RunInProcess(ctx context.Context, harnessBinary string, re
 	if r == (HeldRequests{}) {
 		return nil
 	}
-	args := []string{"hold-requests", fmt.Sprint("--stalled-refutations=", r.StalledRefutationCount), fmt.Sprint("--sweep-streams=", r.SweepStreamCount)}
+	args := []string{
+		"hold-requests", fmt.Sprint("--stalled-refutations=", r.StalledRefutationCount), fmt.Sprint("--sweep-streams=", r.SweepStreamCount),
+		fmt.Sprint("--flooding-hosts=", r.FloodingHostCount),
+	}
 	command := exec.CommandContext(ctx, harnessBinary, append(args, replicaURLs...)...)
 	if _, err := command.StdinPipe(); err != nil {
 		return err

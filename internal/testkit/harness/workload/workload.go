@@ -159,6 +159,8 @@ type HostileClients struct {
 	StalledRefutationCount int `json:"stalled_refutations"`
 	// SweepStreamCount is divided between two hosts, one of which has the watchers' address.
 	SweepStreamCount int `json:"sweep_streams"`
+	// FloodingHostCount hosts each send 128 refutations a second that cannot succeed, on 64 connections.
+	FloodingHostCount int `json:"flooding_hosts"`
 	// These resend the largest claim with new salts, without funds or with a bond of 2.
 	UnfundedSenderCount int `json:"unfunded_senders"`
 	LowBondSenderCount  int `json:"low_bond_senders"`
@@ -245,6 +247,7 @@ func (w *Workload) Validate() error {
 		checkRange("false_burst_interval", w.FalseBurstInterval.Duration, 0, time.Minute),
 		checkRange("hostile.stalled_refutations", w.Hostile.StalledRefutationCount, 0, maxCount),
 		checkRange("hostile.sweep_streams", w.Hostile.SweepStreamCount, 0, maxCount),
+		checkRange("hostile.flooding_hosts", w.Hostile.FloodingHostCount, 0, maxCount),
 		checkRange("hostile.unfunded_senders", w.Hostile.UnfundedSenderCount, 0, maxCount),
 		checkRange("hostile.low_bond_senders", w.Hostile.LowBondSenderCount, 0, maxCount),
 		checkRange("hostile.wide_false_claims", w.Hostile.WideFalseClaimCount, 0, maxCount),
