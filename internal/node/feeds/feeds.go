@@ -37,7 +37,7 @@ func New(config Config) *Feeds {
 		fullFeed: newSweepFeed(config.State, false), seriesFeed: newSweepFeed(config.State, true),
 	}
 	feeds.fullFeed.assignsSequences = feeds.fullFeed.newVoterAssignment(config.GetVoterIndex)
-	feeds.fullFeed.recordRefutation = feeds.throttle.recordRefutation
+	feeds.fullFeed.recordBatch = feeds.throttle.recordBatch
 	return feeds
 }
 

@@ -115,8 +115,8 @@ type sweepFeed struct {
 	isSeries bool
 	// assignsSequences, unless nil, reports whether this feed assigns the claims from first through last, as opposed to other feeds.
 	assignsSequences func(first, last registry.Sequence) bool
-	// recordRefutation is called for each new batch with a refutation.
-	recordRefutation func()
+	// recordBatch, unless nil, is called before each batch is published.
+	recordBatch func(*sweepBatch)
 	// The goroutine in publishBatches is the only writer of latest, and owns announcedIndex: the commit index through
 	// which refutations have been published.
 	latest                   atomic.Pointer[sweepBatch]
@@ -211,6 +211,9 @@ func (f *sweepFeed) publishBatches(ctx context.Context) {
 		if hasChanges || time.Since(previous.publishTime) >= sweepIdleInterval {
 			f.sealRate.addEvents(batch.recordCount, minBusySeals)
 			f.refutationRate.addEvents(len(batch.refutedSequences), minCrashRefutations)
+			if f.recordBatch != nil {
+				f.recordBatch(batch)
+			}
 			f.publishBatch(batch)
 		}
 		if !batch.isPartial {
@@ -245,9 +248,7 @@ func (f *sweepFeed) readNextBatch(previous *sweepBatch) (batch *sweepBatch, stat
 		return batch, view.Superseded(), nil
 	}
 	err = batch.readOmissions(view, f.announcedIndex, view.CommitIndex())
-	if f.announcedIndex = view.CommitIndex(); len(batch.refutedSequences) > 0 {
-		f.recordRefutation()
-	}
+	f.announcedIndex = view.CommitIndex()
 	return batch, view.Superseded(), err
 }
 

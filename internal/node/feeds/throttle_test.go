@@ -178,6 +178,23 @@ func TestWatermarkThatAdvancesInJumpsDoesNotRaiseTheSealRate(t *testing.T) {
 	require.Less(t, maxLag, 2*time.Second)
 }
 
+func TestStandingWatermarkSlowsSealsOnlyWhileRefutationsAreSlow(t *testing.T) {
+	const stallStart, stallEnd = 2000, 6000
+	for refutationDelayMs, isThrottled := range map[uint64]bool{300: false, 900: true} {
+		synctest.Test(t, func(t *testing.T) {
+			throttle, filter, refusalCount := newSealThrottle(), newNumberedFilter(t, 0, 1), 0
+			for sequence := refutationDelayMs + 1; sequence < stallEnd; sequence++ {
+				throttle.recordBatch(&sweepBatch{nextSequence: registry.Sequence(sequence), refutedSequences: []uint64{sequence - refutationDelayMs}})
+				if tryAdmission(throttle, filter, registry.CommitIndex(sequence), registry.CommitIndex(min(sequence, stallStart))) != nil {
+					refusalCount++
+				}
+				time.Sleep(time.Millisecond)
+			}
+			require.Equal(t, isThrottled, refusalCount > 0, "refutations take %d ms", refutationDelayMs)
+		})
+	}
+}
+
 func TestFloodOfLargeFiltersIsLimitedAndSparesOtherClaims(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle, repeated := newSealThrottle(), newNumberedFilter(t, 0, claim.MaxTerms)
