@@ -41,6 +41,8 @@ type fakeIndex struct {
 	headHeight    atomic.Uint64
 	// scopeLatency is the time to count one scope, and requestLatency the further time of each count.
 	scopeLatency, requestLatency time.Duration
+	// workers, unless nil, is a semaphore that each count holds for its latency.
+	workers chan struct{}
 	// drawLatency, unless nil, adds to requestLatency. A negative sum refuses the count.
 	drawLatency func() time.Duration
 	drawMutex   sync.Mutex
@@ -73,6 +75,10 @@ func (f *fakeIndex) CountEvents(ctx context.Context, scopes []claim.Scope, resul
 		f.drawMutex.Lock()
 		latency += f.drawLatency()
 		f.drawMutex.Unlock()
+	}
+	if f.workers != nil {
+		f.workers <- struct{}{}
+		defer func() { <-f.workers }()
 	}
 	if latency > 0 {
 		_ = wait.Sleep(ctx, latency) // The next line checks ctx.

@@ -63,3 +63,22 @@ func TestEachOmissionOfASeriesClaimBecomesEvidence(t *testing.T) {
 		})
 	}
 }
+
+// Expected to fail: wallet claims delay a series claim by at most the count of one message, also in an overloaded index with one worker.
+func TestKnownIssueMergedCountsDelaySeriesCounts(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.index.scopeLatency, f.index.workers = 100*time.Millisecond, make(chan struct{}, 1)
+		f.startWatcher()
+		f.sealTrueClaims(200)
+		var longestDelay time.Duration
+		for range 5 {
+			f.sealSeriesClaim(statusOpen, 4, 2, 3, 4)
+			sealTime, sequence := time.Now(), uint64(len(f.registry.claims))
+			for readLocked(f.registry, &f.registry.seriesWatermark) < sequence {
+				time.Sleep(feedInterval)
+			}
+			longestDelay = max(longestDelay, time.Since(sealTime))
+		}
+		require.Greater(f, longestDelay, 8*f.index.scopeLatency)
+	})
+}
