@@ -19,6 +19,10 @@ const (
 	maxWorkerCount = 4096
 )
 
+// idleSpan is the part of a schedule for which it keeps idle workers. Responses arrive in batches, and a worker that ended after one
+// would be replaced at once, by one whose stack has to grow again.
+const idleSpan = 100 * time.Millisecond
+
 // One goroutine starts at most about 60,000 requests a second, because most wake a thread. A schedule above maxUndividedRate
 // therefore runs in parts of partRate, each with its own bound on the requests in flight.
 const maxUndividedRate, partRate = 50_000, 12_500
@@ -57,9 +61,10 @@ func (s Schedule) runPart(ctx context.Context, firstIndex, stride int, send func
 		return s.Surge.FromSteadyTime(time.Duration(float64(index) / s.Rate * float64(time.Second)))
 	}
 	workers := workerPool{
-		send:    func(index int) { send(index, getScheduledTime(index)) },
-		indexes: make(chan int),
-		slots:   make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
+		send:         func(index int) { send(index, getScheduledTime(index)) },
+		indexes:      make(chan int),
+		maxIdleCount: int32(max(minWorkerCount, s.Rate/float64(stride)*idleSpan.Seconds())),
+		slots:        make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
 	}
 	defer workers.stopWorkers()
 	for index := firstIndex; index < s.RequestCount; index += stride {
@@ -75,10 +80,11 @@ func (s Schedule) runPart(ctx context.Context, firstIndex, stride int, send func
 type workerPool struct {
 	send func(index int)
 	// indexes is unbuffered, so a send on it succeeds only if a worker is idle. slots has one element for each worker.
-	indexes   chan int
-	slots     chan struct{}
-	idleCount atomic.Int32
-	finished  sync.WaitGroup
+	indexes      chan int
+	slots        chan struct{}
+	idleCount    atomic.Int32
+	maxIdleCount int32
+	finished     sync.WaitGroup
 }
 
 // dispatchRequest passes index to an idle worker, or else to a new one, or else to the first that becomes idle.
@@ -100,7 +106,7 @@ func (p *workerPool) runWorker(index int) {
 	defer func() { <-p.slots }()
 	for hasRequest := true; hasRequest; p.idleCount.Add(-1) {
 		p.send(index)
-		if hasRequest = p.idleCount.Add(1) <= minWorkerCount; hasRequest {
+		if hasRequest = p.idleCount.Add(1) <= p.maxIdleCount; hasRequest {
 			index, hasRequest = <-p.indexes
 		}
 	}
