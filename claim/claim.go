@@ -70,7 +70,7 @@ func (c *Claim) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signDige
 
 // VerifySignature checks that c.Account signed the claim.
 func (c *Claim) VerifySignature(signature Signature) error {
-	return signature.verifySigner(c.ID(), c.Account)
+	return signature.VerifySigner(c.ID(), c.Account)
 }
 
 // ToProto returns the API form of c, with the filter as clauses.

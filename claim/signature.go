@@ -40,7 +40,8 @@ func signDigest(digest common.Hash, key *ecdsa.PrivateKey) (Signature, error) {
 	return eip712.Sign(digest, key)
 }
 
-func (s Signature) verifySigner(digest common.Hash, signer common.Address) error {
+// VerifySigner checks that signer signed digest, which is the ID of a request.
+func (s Signature) VerifySigner(digest common.Hash, signer common.Address) error {
 	recovered, err := eip712.RecoverSigner(digest, s)
 	if errors.Is(err, eip712.ErrOutOfRange) {
 		return apierror.New(apierror.InvalidSignature, "%v", err)

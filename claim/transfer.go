@@ -35,7 +35,7 @@ func (t *Transfer) Sign(key *ecdsa.PrivateKey) (Signature, error) { return signD
 
 // VerifySignature checks that t.Account signed the transfer.
 func (t *Transfer) VerifySignature(signature Signature) error {
-	return signature.verifySigner(t.ID(), t.Account)
+	return signature.VerifySigner(t.ID(), t.Account)
 }
 
 // ToProto returns the API form of t.

@@ -50,7 +50,7 @@ func (w *Watermark) Sign(key *ecdsa.PrivateKey) (Signature, error) { return sign
 
 // VerifySignature checks that w.Watcher signed the watermark.
 func (w *Watermark) VerifySignature(signature Signature) error {
-	return signature.verifySigner(w.ID(), w.Watcher)
+	return signature.VerifySigner(w.ID(), w.Watcher)
 }
 
 // ToProto returns the API form of w.

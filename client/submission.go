@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/base/eip712"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -18,8 +21,9 @@ type submission struct {
 	mayOmitProvenEvents bool
 	firstUnseenSequence uint64
 	eventVersion        uint32
-	// signature is set by signAndSeal, with the statement's Authorization.
-	signature string
+	// signAndSeal sets these two, with the statement's Authorization.
+	id        common.Hash
+	signature claim.Signature
 }
 
 // SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed. The caller vouches for its
@@ -42,17 +46,16 @@ func (a *Account) signAndSeal(ctx context.Context, prepared *submission) (*bcrv1
 		return nil, apierror.New(apierror.WrongEpoch,
 			"the claim was prepared in registry epoch %d, and a restore has begun epoch %d: prepare it again", preparedEpoch, epoch)
 	}
-	signature, err := prepared.statement.Sign(a.key)
-	if err != nil {
+	prepared.id = prepared.statement.ID()
+	if prepared.signature, err = eip712.Sign(prepared.id, a.key); err != nil {
 		return nil, err
 	}
-	prepared.signature = signature.Hex()
 	return a.client.sealSignedClaim(ctx, prepared)
 }
 
 func (c *Client) sealSignedClaim(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
 	sendCount := 0
-	return sendUntilKnown(ctx, "claim "+prepared.statement.ID().Hex(), func() (*bcrv1.SubmitClaimResponse, error) {
+	return sendUntilKnown(ctx, "claim "+prepared.id.Hex(), func() (*bcrv1.SubmitClaimResponse, error) {
 		if sendCount++; sendCount > 1 && !prepared.mayOmitProvenEvents {
 			if err := c.checkResend(ctx, prepared); err != nil {
 				return nil, err
@@ -67,7 +70,7 @@ func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission)
 	preparedEpoch := prepared.signing.GetAttestorEpoch()
 	for checkpointEpoch := prepared.signing.GetCheckpointEpoch(); ; {
 		seal, refusal := c.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
-			Claim: prepared.statement.ToEncodedProto(), Signature: prepared.signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
+			Claim: prepared.statement.ToEncodedProto(), Signature: prepared.signature.Hex(), ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
 			FirstUnseenSequence: prepared.firstUnseenSequence, EventVersion: prepared.eventVersion,
 		})
 		if apierror.ReasonOf(refusal) != apierror.FailedPrecondition {
@@ -86,7 +89,7 @@ func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission)
 func (c *Client) checkResend(ctx context.Context, prepared *submission) error {
 	err := c.checkOmission(ctx, prepared)
 	if errors.Is(err, errOmission) {
-		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.statement.ID().Hex()})
+		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.id.Hex()})
 		if apierror.ReasonOf(err) == apierror.NotFound {
 			return apierror.New(apierror.FailedPrecondition, "%v, so it was not resent", errOmission)
 		}

@@ -105,7 +105,7 @@ func (v *Verifier) verifySignature(work *verification) error {
 	work.candidate.FirstUnseenSequence = registry.Sequence(work.Request.GetFirstUnseenSequence())
 	work.candidate.EventVersion = registry.EventVersion(work.Request.GetEventVersion())
 	work.candidate.Finish = func(outcome Outcome) { v.finishSubmission(work, outcome) }
-	return statement.VerifySignature(signature)
+	return signature.VerifySigner(work.candidate.ID, statement.Account)
 }
 
 func (w *verification) getProvenMembers() claim.ProvenMembers { return w.Request.GetProvenMembers() }
