@@ -37,31 +37,27 @@ type Schedule struct {
 	MaxInFlight int
 }
 
-// RunInParts is Run for any rate. The requests of a part share a context, and with it a lock.
+// RunInParts is Run for any rate. Each worker has a context of its own, so concurrent requests share no lock.
 func (s Schedule) RunInParts(ctx context.Context, send func(ctx context.Context, index int, scheduled time.Duration)) {
 	partCount := 1
 	if s.Rate > maxUndividedRate {
 		partCount = int(s.Rate / partRate)
 	}
-	RunConcurrently(partCount, func(partIndex int) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		s.runPart(ctx, partIndex, partCount, func(index int, scheduled time.Duration) { send(ctx, index, scheduled) })
-	})
+	RunConcurrently(partCount, func(partIndex int) { s.runPart(ctx, partIndex, partCount, send) })
 }
 
 // Run calls send for each request at its scheduled time, which it passes relative to Start. It returns when all
 // calls have returned, and starts no call after ctx ends.
 func (s Schedule) Run(ctx context.Context, send func(index int, scheduled time.Duration)) {
-	s.runPart(ctx, 0, 1, send)
+	s.runPart(ctx, 0, 1, func(_ context.Context, index int, scheduled time.Duration) { send(index, scheduled) })
 }
 
-func (s Schedule) runPart(ctx context.Context, firstIndex, stride int, send func(index int, scheduled time.Duration)) {
+func (s Schedule) runPart(ctx context.Context, firstIndex, stride int, send func(ctx context.Context, index int, scheduled time.Duration)) {
 	getScheduledTime := func(index int) time.Duration {
 		return s.Surge.FromSteadyTime(time.Duration(float64(index) / s.Rate * float64(time.Second)))
 	}
 	workers := workerPool{
-		send:         func(index int) { send(index, getScheduledTime(index)) },
+		send:         func(ctx context.Context, index int) { send(ctx, index, getScheduledTime(index)) },
 		indexes:      make(chan int),
 		maxIdleCount: int32(max(minWorkerCount, s.Rate/float64(stride)*idleSpan.Seconds())),
 		slots:        make(chan struct{}, min(cmp.Or(s.MaxInFlight, maxWorkerCount), max(minWorkerCount, int(s.Rate*inFlightSpan.Seconds())))),
@@ -78,7 +74,7 @@ func (s Schedule) runPart(ctx context.Context, firstIndex, stride int, send func
 // workerPool sends requests on reused goroutines, whose stacks have already grown and are still in the CPU's cache.
 // Its methods belong to one goroutine.
 type workerPool struct {
-	send func(index int)
+	send func(ctx context.Context, index int)
 	// indexes is unbuffered, so a send on it succeeds only if a worker is idle. slots has one element for each worker.
 	indexes      chan int
 	slots        chan struct{}
@@ -97,15 +93,17 @@ func (p *workerPool) dispatchRequest(ctx context.Context, index int) {
 	select {
 	case p.indexes <- index:
 	case p.slots <- struct{}{}:
-		p.finished.Go(func() { p.runWorker(index) })
+		p.finished.Go(func() { p.runWorker(ctx, index) })
 	case <-ctx.Done():
 	}
 }
 
-func (p *workerPool) runWorker(index int) {
+func (p *workerPool) runWorker(ctx context.Context, index int) {
 	defer func() { <-p.slots }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for hasRequest := true; hasRequest; p.idleCount.Add(-1) {
-		p.send(index)
+		p.send(ctx, index)
 		if hasRequest = p.idleCount.Add(1) <= p.maxIdleCount; hasRequest {
 			index, hasRequest = <-p.indexes
 		}
