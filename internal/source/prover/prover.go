@@ -24,6 +24,8 @@ const (
 	blocksPerTask = 128
 	// maxSmallClaimBlocks is the most blocks of a claim that does not queue behind large ones.
 	maxSmallClaimBlocks = 4 * blocksPerTask
+	// blocksPerPart is the work that is worth waking another thread and copying its result.
+	blocksPerPart = 20 * blocksPerTask
 )
 
 // Prover builds proofs. It is safe for concurrent use.
@@ -114,7 +116,7 @@ func (p *Prover) proveBlocks(ctx context.Context, query *groups.Query, blocks []
 			return err
 		}
 		defer p.LargeClaimSlots.Release(1)
-		for builders = &p.largeBuilders; slotCount*maxSmallClaimBlocks < len(blocks) && p.LargeClaimSlots.TryAcquire(1); {
+		for builders = &p.largeBuilders; slotCount*blocksPerPart < len(blocks) && p.LargeClaimSlots.TryAcquire(1); {
 			slotCount++
 		}
 	}

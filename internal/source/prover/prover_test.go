@@ -18,7 +18,7 @@ import (
 func TestLargeClaimIsValidOnAnyNumberOfSlotsAndReleasesThem(t *testing.T) {
 	config, err := simulated.GetPreset("small")
 	require.NoError(t, err)
-	config.BlockCount, config.EventsPerBlock = 4000, 20
+	config.BlockCount, config.EventsPerBlock = 20000, 20
 	directory := t.TempDir()
 	chain, err := simulated.Open(directory, config, nil, 0)
 	require.NoError(t, err)
@@ -28,7 +28,7 @@ func TestLargeClaimIsValidOnAnyNumberOfSlotsAndReleasesThem(t *testing.T) {
 	statement := claim.Claim{Scope: claim.Scope{SourceID: prover.Headers.Source().ID, ThroughHeight: config.BlockCount - 1, Subject: new(chain.Wallet(0)), Filter: filter}}
 	blocks, err := prover.ListMemberBlocks(t.Context(), &statement, claim.MaxMembers)
 	require.NoError(t, err)
-	require.Greater(t, len(blocks), 1100, "the claim must divide among three slots")
+	require.Greater(t, len(blocks), 5120, "the claim must divide among three slots")
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, slotCount := range []int64{1, 2, 64} {
