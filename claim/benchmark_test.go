@@ -19,7 +19,7 @@ import (
 
 // buildSparseClaim returns a claim with one member in each block of 50 to 150 events, and the events root of each height. The members are
 // of four kinds, and have one of 100 counterparties and 1 to 4 amounts.
-func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *memberproof.Builder, []common.Hash) {
+func buildSparseClaim(b testing.TB, memberCount int) (*claim.Claim, *memberproof.Builder, []common.Hash) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var builder memberproof.Builder
 	var roots []common.Hash
@@ -53,11 +53,16 @@ func buildSparseClaim(b *testing.B, memberCount int) (*claim.Claim, *memberproof
 func BenchmarkVerifyMembers(b *testing.B) {
 	for _, memberCount := range []int{1, 10, 100, claim.MaxMembers} {
 		statement, builder, roots := buildSparseClaim(b, memberCount)
-		lookup := claim.RootLookup(func(height uint64) (common.Hash, error) { return roots[height], nil })
+		lookup := func(heights []uint64, found []common.Hash) error {
+			for i, height := range heights {
+				found[i] = roots[height]
+			}
+			return nil
+		}
 		for form, proven := range map[string]claim.ProvenMembers{"packed": builder.ProvenMembers(), "compressed": builder.CompressedMembers()} {
 			b.Run(fmt.Sprintf("%d/%s", memberCount, form), func(b *testing.B) {
 				for b.Loop() {
-					if _, err := statement.VerifyMembers(proven, lookup); err != nil {
+					if _, err := statement.VerifyForSeal(proven, lookup); err != nil {
 						b.Fatal(err)
 					}
 				}

@@ -81,11 +81,11 @@ func (v *memberVerifier) readPacked(c *Claim, proven ProvenMembers) (result Veri
 	return result, proven[countSize+len(result.Members):], err
 }
 
-// readCompressed is readPacked for the compressed form. It also sets result.Body.
+// readCompressed is readPacked for the compressed form. It also sets result.Body, and result.Members aliases v.
 func (v *memberVerifier) readCompressed(c *Claim, proven ProvenMembers) (result VerifiedMembers, proofs []byte, err error) {
 	body, proofs := proven.splitBody()
-	packed, err := bodycodec.DecompressBody(body)
-	if err != nil {
+	packed, err := bodycodec.AppendMembers(v.decompressed[:0], body)
+	if v.decompressed = packed; err != nil {
 		return result, nil, apierror.New(apierror.InvalidProof, "invalid proof: %v", err)
 	}
 	if result.Members, err = v.readMembers(&c.Scope, int(c.MemberCount), packed); err != nil {

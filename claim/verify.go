@@ -25,9 +25,11 @@ type RootLookup func(height uint64) (common.Hash, error)
 // BatchRootLookup sets roots[i] to the attested events root at heights[i].
 type BatchRootLookup func(heights []uint64, roots []common.Hash) error
 
-// VerifiedMembers is what a registry keeps of ProvenMembers. Members and LastMatches may alias the input.
+// VerifiedMembers is what a registry keeps of ProvenMembers. Members may alias the input.
 type VerifiedMembers struct {
 	Members Members
+	// MembersSize is the size of Members, also if VerifyForSeal has left them out.
+	MembersSize int
 	// Body is the result of bodycodec.CompressMembers, or nil for a claim without members.
 	Body      []byte
 	Positions Positions
@@ -53,6 +55,16 @@ func (c *Claim) VerifyMembers(proven ProvenMembers, lookup RootLookup) (Verified
 
 // VerifyMembersInBatches is VerifyMembers with a lookup of many roots at once, whose cache misses can overlap.
 func (c *Claim) VerifyMembersInBatches(proven ProvenMembers, lookup BatchRootLookup) (VerifiedMembers, error) {
+	return c.verifyMembers(proven, lookup, true)
+}
+
+// VerifyForSeal is VerifyMembersInBatches, except that it returns Members only for an all-wallet claim, whose seal lists them. So it
+// need not allocate those of any other.
+func (c *Claim) VerifyForSeal(proven ProvenMembers, lookup BatchRootLookup) (VerifiedMembers, error) {
+	return c.verifyMembers(proven, lookup, c.IsAllWallet())
+}
+
+func (c *Claim) verifyMembers(proven ProvenMembers, lookup BatchRootLookup, keepsMembers bool) (VerifiedMembers, error) {
 	if err := c.checkProvenCount(proven); err != nil {
 		return VerifiedMembers{}, err
 	}
@@ -80,6 +92,11 @@ func (c *Claim) VerifyMembersInBatches(proven ProvenMembers, lookup BatchRootLoo
 		result.Body = bodycodec.CompressMembers(result.Members)
 	}
 	result.Positions, result.LastMatches = EncodePositions(verifier.positions), verifier.decodeLastMatches(result.Members)
+	if result.MembersSize = len(result.Members); !keepsMembers {
+		result.Members = nil
+	} else if proven.IsCompressed() {
+		result.Members = slices.Clone(result.Members)
+	}
 	return result, nil
 }
 
@@ -115,6 +132,8 @@ func newTrailingBytesError(byteCount int) error {
 
 // memberVerifier is the reusable memory of VerifyMembers.
 type memberVerifier struct {
+	// decompressed has the members of the compressed form.
+	decompressed []byte
 	// positions, logIndexes and leaves have one entry per member.
 	positions  []ledger.Position
 	logIndexes []uint32
@@ -256,7 +275,8 @@ func (v *memberVerifier) decodeLastMatches(members Members) []ledger.Event {
 	offsets = slices.Compact(offsets)
 	events := make([]ledger.Event, len(offsets))
 	for i, offset := range offsets {
-		_, _ = events[i].Decode(members[offset:]) // readMembers has decoded the same bytes.
+		packed := members[offset:]
+		_, _ = events[i].Decode(slices.Clone(packed[:ledger.GetPackedSize(packed)])) // readMembers has decoded the same bytes.
 	}
 	return events
 }

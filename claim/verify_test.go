@@ -49,6 +49,32 @@ func TestVerifyMembersReturnsTheBodyAndPositionsOfRandomHistories(t *testing.T) 
 	}
 }
 
+func TestVerifiedMembersDoNotAliasTheVerifier(t *testing.T) {
+	var expected, complete, forSeal []claim.VerifiedMembers
+	for _, memberCount := range []int{40, 30, 20} {
+		statement, builder, roots := buildSparseClaim(t, memberCount)
+		if memberCount == 30 {
+			statement.Subject = nil
+		}
+		lookup := func(heights []uint64, found []common.Hash) error {
+			copy(found, roots[heights[0]:])
+			return nil
+		}
+		appendResult := func(results *[]claim.VerifiedMembers, verify func(claim.ProvenMembers, claim.BatchRootLookup) (claim.VerifiedMembers, error), proven claim.ProvenMembers) {
+			verified, err := verify(proven, lookup)
+			require.NoError(t, err)
+			*results = append(*results, verified)
+		}
+		appendResult(&expected, statement.VerifyMembersInBatches, builder.ProvenMembers())
+		appendResult(&complete, statement.VerifyMembersInBatches, builder.CompressedMembers())
+		appendResult(&forSeal, statement.VerifyForSeal, builder.CompressedMembers())
+	}
+	require.Equal(t, expected, complete)
+	require.Len(t, expected[0].Members, expected[0].MembersSize)
+	expected[0].Members, expected[2].Members = nil, nil // Only the all-wallet claim keeps them.
+	require.Equal(t, expected, forSeal)
+}
+
 func TestLastMatchesIncludeSlotsOutsideTheFilter(t *testing.T) {
 	chain, statement := newHistory(t, 1)
 	twoSlots := ledgertest.NewEvent(topicTerm, wallet)

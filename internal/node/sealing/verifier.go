@@ -162,7 +162,7 @@ func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield f
 				return err
 			}
 		}
-		candidate.Members, err = candidate.Claim.VerifyMembersInBatches(work.getProvenMembers(), func(heights []uint64, roots []common.Hash) error {
+		candidate.Members, err = candidate.Claim.VerifyForSeal(work.getProvenMembers(), func(heights []uint64, roots []common.Hash) error {
 			return cmp.Or(yield(), view.GetEventsRoots(heights, roots))
 		})
 		if err != nil {
@@ -171,7 +171,7 @@ func (v *Verifier) verifyMembers(work *verification, view *headers.View, yield f
 		if err := v.quotas.checkBody(work.Context, candidate); err != nil {
 			return err
 		}
-		candidate.Checkpoint, candidate.MembersSize, candidate.IsVerified = view.Checkpoint, len(candidate.Members.Members), true
+		candidate.Checkpoint, candidate.MembersSize, candidate.IsVerified = view.Checkpoint, candidate.Members.MembersSize, true
 		v.verifiedMembers.Add(float64(candidate.Claim.MemberCount))
 		return nil
 	})
