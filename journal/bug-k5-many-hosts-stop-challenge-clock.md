@@ -48,3 +48,28 @@ That number is the guarantee itself. Each host is promised 1/256 of the refutati
 | The share also bounds the rate of refutations that lose | Tenfold needs about 8 a second for each host, which an honest watcher exceeds in a market crash. |
 
 What remains is to identify refuters by something scarcer than an address. The designated watchers' reserved capacity does that, so they keep refuting through such a flood. Only finality waits.
+
+## The flood on running processes
+
+`workloads/refutation-flood.json` gives each host its share of 64 connections, and each connection a refutation 500 ms after its last answer. Half of the hosts repeat one that has won, and the others send a wrong proof.
+The table has one replica on two cores of a shared machine, without TLS, and the flood on two others. Each figure is one run, and the clock's rate is over 6 s. The flood for a05afb7 came from the present harness.
+
+| Hosts | a05afb7: clock, % | Slowest real refutation, s | Now: clock, % | Slowest real refutation, s |
+|---|---|---|---|---|
+| 100; 125 | 100; 100, 100 | 0.4; 0.6, 0.7 | 101 | 0.3 |
+| 150; 160 | 50, 99 with 160 | 1.1, 0.8 | 98 with 150 | 0.5 |
+| 200 | 2 | 1.8 | 94 | 0.6 |
+| 225 | | | 91, 98 | 0.9, 0.7 |
+| 260 | | | 0, 0 | 0.9, 0.8 |
+| 300 | 0 | 9.5 | 0 | 0.9 |
+
+**The flood that stops the clock rose from between 160 and 200 hosts to 256, so the target of tenfold is missed.** Real refutations now stay under 1 s beyond it. The clock stops where the hosts' shares fill the 16,384 connections.
+
+I had expected that cheaper refusals would raise it. Either replica answered 10,000 to 17,000 refutations a second, and `Refute` was 11% of its time; the rest is HTTP, decoding and the error's encoding. Ten times the flood would
+be over 200,000 requests a second, which is more than `net/http` answers on 8 cores without any handler of ours, by that profile. These were designed, and not built:
+
+| Option | Why not |
+|---|---|
+| A host that loses more than a few refutations a second, beyond its wins, loses its share | It breaks P2. An attacker seals false claims, and refutes each just after an honest watcher has read it. That watcher loses its share, a flood then excludes it while the clock runs, and with sweep threshold 0 the next false claim becomes final. |
+| Only invalid proofs and claims that settled long ago cost the share | Safe, but the flood would use recent settlements, or `GetRegistry`. It would improve only this workload. |
+| A crowded listener closes each connection after its response | The flood must then exceed the replica's rate of answers. But with TLS every request needs a handshake, and from about 480 hosts on 8 cores a new host waits 300 ms for its own, which stops the clock too. |

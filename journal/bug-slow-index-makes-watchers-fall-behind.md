@@ -33,4 +33,4 @@ An index that needs over 1.25 s for one message of the feed, in proportion to it
 **Open.** An index that is too slow for the rate of claims, or that keeps failing slowly, still delays the others: `TestKnownIssueOverloadedIndexDelaysAllOthers`. The watcher cannot tell it from the only
 correct one. A fix needs a backlog for each index.
 In an overloaded index with one worker, merged counts of wallet claims can also delay the series' counts, and so end `CLEAN`, which unmerged ones did not
-(`merged-count-blocks-series-counts`, in about half of the runs). The fix stays, because without it a distant source sufficed for a wrong `CLEAN`.
+(`TestKnownIssueMergedCountsDelaySeriesCounts`; on running processes in about half of the runs). The fix stays, because without it a distant source sufficed for a wrong `CLEAN`.

@@ -28,3 +28,5 @@ Two details matter. A page's key has the unfreeze epoch, because a message must 
 at 50,000 claims a second one passes every 41 ms, so a subscriber whose reads take longer would never reach the published batches.
 
 A shared page cannot know which refutations its reader has seen, so it lists those of its whole lookahead, and a subscriber sees each up to three times. The API already allowed that.
+
+On running processes, 225 of 300 watchers, 75 in each process, were paused for 12 s at 3,000 claims a second, beside one replica on four cores. All were within 0.2 s of the others 6.7 s after their return, and each had counted all 96,000 claims (one run).

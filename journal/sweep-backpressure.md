@@ -59,3 +59,22 @@ With a plain average under saturation, a delay that rises to 0.9 s with the load
 
 The cost is the first backlog. Until the lag shows its trend, which takes 0.75 to 1.5 s, a replica cannot tell slow watchers from distant ones and admits everything.
 At twice the sweep rate that backlog stays under 2 s. At seven times, in the run of 40 s at a load average of 350, it took 7 s.
+
+## Stopped designated watchers
+
+In `watchers-faulty`, the designated watchers run for up to 0.5 s and then stop for up to 30 s. One run had a median seal of 613 ms, and an earlier commit 31 ms. That was no regression: the throttle had not changed, and the
+pauses are random. Each time such a watcher advanced and stopped, the throttle stayed on for 5 s, because refutations kept committing, and it took them for what the watermark was waiting for.
+
+| Option | Result |
+|---|---|
+| No throttle at sweep threshold 0 | Not built. There a false claim becomes final if its refuters are overloaded, so the throttle matters most. |
+| **Only a refutation that commits over 750 ms after its seal counts** | Chosen. If the watermark waits for a backlog of refutations, the oldest of them are that slow. Prompt ones come from other watchers. |
+
+Three replicas and 30 watchers, 28 of them faulty, at 400 claims a second for 25 s on the `small` chain. Each pair ran at the same time on four cores, without a violation.
+
+| | Refusals | Seal p50, ms | Seal p99, ms | Slowest refutation, ms |
+|---|---|---|---|---|
+| Before | 9,448, 8,223, 9,187 | 100, 1,240, 51 | 5,234, 8,064, 5,649 | 785, 745, 683 |
+| After | 1,641, 0, 643 | 43, 49, 33 | 777, 153, 414 | 846, 707, 338 |
+
+Some refusals remain. I infer that they follow a watcher's return: it advances through its backlog, which looks like an overloaded one.

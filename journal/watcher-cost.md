@@ -189,3 +189,29 @@ It does not require that claims are deferred at all.
 `watchers-faulty` and `watchers-stalled` ran once each on four busy cores, reduced to 30 watchers and 200 claims a second. Neither had a violation. With 28 faulty watchers, all 253 false claims were refuted, the slowest in 0.65 s.
 With all stalled, all 79 were refuted afterwards. They have not run at full size on this code.
 In `watchers-faulty` the replicas slowed claims down for lagging designated watchers, although the threshold is 0: 27,054 refusals and a median seal of 613 ms, against 10,389 and 31 ms at f61418b3. One run each does not show whether that is a regression.
+
+## Preloading
+
+Profiles of ten machines with 30 watchers each, in seconds 8 to 18 of the whole book, had the count at 79% of the processes. The scan for the default policy's wallets was still running, at 10%, so every empty claim
+still needed its lookup, and finding groups took 38%. The replay had hidden this, because its chain is small enough for the scan to end. Machines with cold files had also fallen 6 s behind, on page faults.
+
+Both are work that a watcher can do while it is idle. It now reads each large segment with `MADV_POPULATE_READ`, and then scans for the filter of the registry's default policy. That answers both objections to a background scan:
+no claim can start one, and each step of 4 MiB or 512 slots holds the reader's lock, so none outlives the mapping. Other filters still pay for their scans by lookups.
+
+`BenchmarkSweep` on the `medium` chain, in ns of CPU time for a check, without the preloading itself. The runs alternated, or ran at the same time.
+
+| | Before | After |
+|---|---|---|
+| One watcher at 60,000 claims a second, with the segment evicted from the page cache | 3,329, 1,606, 1,493 | 941, 939, 941 |
+| The same with a cached segment | 1,343, 1,467, 1,319 | 871, 787, 916 |
+| 100 watchers at 10,000 a second, with the packed waits of the [market crash](market-crash.md#duplicates-and-bursts) | 984, 986, 992 | 854, 885, 863 |
+
+No run of the first row fell behind, because this disk reads that segment of 667 MB too fast. A watcher that starts under load on a cold index of 17.6 GB still needs its disk's time, about a minute, to be at full speed.
+
+| Also tried | Result |
+|---|---|
+| Profile-guided optimization, with profiles of every role | 664, 729 and 754 ns against 680, 746 and 772. 2% does not pay for a profile in the repository and slower builds. |
+
+**The target of 0.4 µs stays missed.** In the replay of 20 watchers a check takes 750 ns, of which the index's count is 68%. It has no large part: finding groups is 24%, ranks 19%, tags 7% and the owner filters 6%. All but the last
+are for the 30% of the claims that have members, which thus cost about 1.3 µs each, and by themselves the whole target. Only another segment format, or counts shared between watchers, would change that.
+The feed is small beside it: 2% of the replicas' time, and 5% of that of the gateways that relay it.
