@@ -1,14 +1,16 @@
 package recordlog
 
 import (
-	"io"
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
-	loadChunkBytes = 1 << 20
+	// A pass has at most loadWindowChunks in the disk's queue, where a proof's reads wait behind them. The kernel's own readahead can be 16 MiB.
+	loadChunkBytes, loadWindowChunks = 256 << 10, 4
 	// After a pass, the next one waits for minLoadPause, and for loadPauseFactor times the duration of the last. That bounds the
 	// waste if other files keep evicting this one.
 	minLoadPause, loadPauseFactor = time.Minute, 10
@@ -35,9 +37,17 @@ func (l *loader) startLoading(file *os.File) {
 	go func() {
 		defer l.mutex.Unlock()
 		if info, err := file.Stat(); err == nil && info.Size() <= getMemoryBytes()/2 {
-			chunk := make([]byte, loadChunkBytes)
-			for content := io.NewSectionReader(file, 0, info.Size()); err == nil; { // The reader of a record reports any error.
-				_, err = content.Read(chunk)
+			var d time.Duration
+			for offset := int64(0); offset < info.Size() && err == nil; offset += loadChunkBytes { // The reader of a record reports any error.
+				t0 := time.Now()
+				_ = unix.Fadvise(int(file.Fd()), offset, loadChunkBytes, unix.FADV_WILLNEED)
+				if earlier := offset - loadWindowChunks*loadChunkBytes; earlier >= 0 {
+					_, err = file.ReadAt(make([]byte, 1), earlier)
+				}
+				if d += time.Since(t0); d > 2*time.Millisecond {
+					time.Sleep(2 * d)
+					d = 0
+				}
 			}
 		}
 		l.nextStartTime = time.Now().Add(max(minLoadPause, loadPauseFactor*time.Since(startTime)))
