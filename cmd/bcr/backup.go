@@ -94,7 +94,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(command, report, "Restored "+formatBackupReport(report))
+			return printResult(command, report, describeRestore(config, report))
 		},
 	}
 	flags := command.Flags()
@@ -108,6 +108,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.Uint64Var(&config.Point.CommitIndex, "commit-index", 0, "last commit `index` to restore from the archive (default: its last)")
 	flags.StringVar(&pointTime, "time", "", "restore the archive as of this RFC 3339 `time`, to the second")
 	flags.BoolVar(&config.KeepArchive, "keep-archive", false, "make the new cluster continue with the archive, and copy no evicted pack")
+	flags.BoolVar(&config.OnReplicas, "on-replicas", false, "write only a plan, with which each replica downloads its data from the archive at its first start")
 	command.MarkFlagsMutuallyExclusive("commit-index", "time")
 	requireFlags(command, "dir")
 	serializeCommands(&config.Layout, command)
@@ -124,12 +125,20 @@ func selectRestoreInput(config *backup.RestoreConfig, argument, pointTime string
 	switch {
 	case strings.Contains(argument, "://"):
 		config.ArchiveURL = argument
-	case config.Point != logarchive.RestorePoint{} || config.KeepArchive:
-		return errors.New("--from-epoch, --commit-index, --time and --keep-archive need the URL of an archive in place of a backup file")
+	case config.Point != logarchive.RestorePoint{} || config.KeepArchive || config.OnReplicas:
+		return errors.New("--from-epoch, --commit-index, --time, --keep-archive and --on-replicas need the URL of an archive in place of a backup file")
 	default:
 		config.Path = argument
 	}
 	return nil
+}
+
+func describeRestore(config backup.RestoreConfig, report *bcrv1.BackupReport) string {
+	if config.OnReplicas {
+		return fmt.Sprintf("Planned registry %s in epoch %d at commit index %d; each replica restores it at its first start",
+			report.GetRegistryId(), report.GetRegistryEpoch(), report.GetCommitIndex())
+	}
+	return "Restored " + formatBackupReport(report)
 }
 
 func formatBackupReport(report *bcrv1.BackupReport) string {

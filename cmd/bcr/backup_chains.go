@@ -111,8 +111,8 @@ func restoreChains(command *cobra.Command, config backup.RestoreConfig, nameOrID
 			if err != nil {
 				return err
 			}
-			return printResult(command, report, fmt.Sprintf("Restored %s\nInstall the hosts' files with %s, and publish %s.",
-				formatBackupReport(report), provision.GetDataDirectory(filepath.Join(string(chain.Layout), "replica-N")), chain.Layout.ChainsPath()))
+			return printResult(command, report, fmt.Sprintf("%s\nInstall the hosts' files with %s, and publish %s.",
+				describeRestore(config, report), provision.GetDataDirectory(filepath.Join(string(chain.Layout), "replica-N")), chain.Layout.ChainsPath()))
 		}})
 	}
 	return runChainTasks(command, tasks)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
+	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 )
 
@@ -25,20 +27,28 @@ var storeDirectories = []string{provision.LogDirectory, provision.StateDirectory
 
 // computeChecksums returns the checksum of each file in the stores of dataDirectory, by its relative path.
 func computeChecksums(dataDirectory string) (map[string]uint64, error) {
-	checksums := map[string]uint64{}
+	var names []string
 	for _, store := range storeDirectories {
 		err := fs.WalkDir(os.DirFS(dataDirectory), store, func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
+			if err == nil && !entry.IsDir() {
+				names = append(names, name)
 			}
-			checksums[name], err = hashFile(filepath.Join(dataDirectory, name))
 			return err
 		})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	return checksums, nil
+	hashes := make([]uint64, len(names))
+	err := parallel.ForEach(context.Background(), len(names), func(index int) (err error) {
+		hashes[index], err = hashFile(filepath.Join(dataDirectory, names[index]))
+		return err
+	})
+	checksums := make(map[string]uint64, len(names))
+	for index, name := range names {
+		checksums[name] = hashes[index]
+	}
+	return checksums, err
 }
 
 func hashFile(path string) (uint64, error) {

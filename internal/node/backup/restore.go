@@ -52,6 +52,8 @@ type RestoreConfig struct {
 	Freeze bool
 	// FirstReplicaOnly leaves it to the operator to copy the first replica's data directory to the others.
 	FirstReplicaOnly bool
+	// OnReplicas writes only a plan for RunPlan, and needs ArchiveURL. The report then has no counts.
+	OnReplicas bool
 	// Published, unless nil, is a genesis of the backup's registry. It supplies only the attestors of unfreezes that the backup lacks.
 	Published *genesis.Genesis
 	// ReportProgress is optional.
@@ -81,12 +83,15 @@ func Restore(ctx context.Context, config RestoreConfig) (*bcrv1.BackupReport, er
 		directories = directories[:1]
 	}
 	job := restoration{RestoreConfig: config, cluster: cluster, fs: vfs.Default, directory: directories[0]}
-	if config.ArchiveURL != "" {
+	switch {
+	case config.OnReplicas:
+		err = job.writePlan(ctx)
+	case config.ArchiveURL != "":
 		err = job.restoreArchive(ctx)
-	} else {
+	default:
 		err = job.restoreFile(ctx, config.Path)
 	}
-	if err == nil {
+	if err == nil && !config.OnReplicas {
 		err = writeManifest(directories[0])
 	}
 	if err == nil {
@@ -111,6 +116,8 @@ type restoration struct {
 	cluster   *genesis.Genesis
 	fs        vfs.FS
 	directory string
+	// isOnReplica means that cluster is already the genesis of the restored registry.
+	isOnReplica bool
 	// version is the format version of the stream.
 	version uint32
 	// archive supplies the later entries and the packs, unless it is nil.
@@ -143,7 +150,7 @@ func (r *restoration) restoreFile(ctx context.Context, path string) error {
 	return nil
 }
 
-func (r *restoration) restoreArchive(ctx context.Context) error {
+func (r *restoration) openArchive(ctx context.Context) error {
 	if r.Published == nil {
 		return errors.New("a restore from an archive needs --genesis with a genesis file of the registry")
 	}
@@ -156,6 +163,13 @@ func (r *restoration) restoreArchive(ctx context.Context) error {
 	}
 	if r.Epoch <= r.archive.NewestEpoch {
 		return fmt.Errorf("registry epoch %d is not above the archive's newest epoch %d", r.Epoch, r.archive.NewestEpoch)
+	}
+	return nil
+}
+
+func (r *restoration) restoreArchive(ctx context.Context) error {
+	if err := r.openArchive(ctx); err != nil {
+		return err
 	}
 	return r.archive.ReadCheckpoint(ctx, r.ReportProgress, func(checkpoint io.Reader) error {
 		if err := os.RemoveAll(filepath.Join(r.directory, provision.StateDirectory)); err != nil { // That of a damaged checkpoint
@@ -173,10 +187,7 @@ func openInput(path string) (*os.File, error) {
 }
 
 func (r *restoration) restoreStream(ctx context.Context, stream io.Reader) (err error) {
-	if err := r.readHeader(stream); err != nil {
-		return err
-	}
-	if err := r.readGenesis(stream); err != nil {
+	if err := r.readStart(stream); err != nil {
 		return err
 	}
 	state, err := registry.Open(registry.Config{FS: r.fs, Directory: filepath.Join(r.directory, provision.StateDirectory), Genesis: r.document})
@@ -230,6 +241,14 @@ func (r *restoration) beginEpoch(ctx context.Context, state *registry.Store) err
 	return state.BeginEpochWithArchive(r.Epoch, r.Freeze)
 }
 
+// readStart reads the part of stream that precedes the state.
+func (r *restoration) readStart(stream io.Reader) error {
+	if err := r.readHeader(stream); err != nil {
+		return err
+	}
+	return r.readGenesis(stream)
+}
+
 func (r *restoration) readHeader(stream io.Reader) error {
 	header := make([]byte, len(streamHeader))
 	if _, err := io.ReadFull(stream, header); err != nil || !bytes.HasPrefix(header, []byte(streamMagic)) {
@@ -249,7 +268,7 @@ func (r *restoration) readGenesis(stream io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("read genesis: %w", err)
 	}
-	if r.document.RegistryID == r.cluster.RegistryID {
+	if r.document.RegistryID == r.cluster.RegistryID && !r.isOnReplica {
 		return errors.New("backup is of this cluster directory, whose replicas could rejoin: create a new one with bcr init")
 	}
 	// Each restore creates new signers. An epoch that wrote nothing to this archive has left no other trace.

@@ -27,8 +27,8 @@ const (
 	// pollTimeout is below the time for which one request retains the log.
 	pollTimeout        = 5 * time.Second
 	failureLogInterval = 10 * time.Second
-	// defaultMinReplayBytes takes about 15 s to apply.
-	defaultMinReplayBytes = 1 << 30
+	// defaultMinReplayBytes takes about 4 s to apply.
+	defaultMinReplayBytes = 256 << 20
 )
 
 // Replica is the part of replica.Replica that an Archiver uses.

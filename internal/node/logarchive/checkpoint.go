@@ -9,13 +9,17 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
-const maxConcurrentParts = 8
+const (
+	maxConcurrentParts = 8
+	// replayCostFactor is about the time that a restore needs for a byte of the log, over that for a byte of a checkpoint.
+	replayCostFactor = 4
+)
 
 // startCheckpointIfDue requires that the head's log ends at view.
 func (u *upload) startCheckpointIfDue(ctx context.Context, view *registry.View, unixMs int64) {
 	current := u.getHead()
-	// The checkpoints thus take about as much space as the log, and a restore replays about as much as it copies.
-	isDue := !current.isLogRestorable() || current.ReplayBytes > max(current.CheckpointBytes, u.config.MinReplayBytes)
+	// The replay thus takes at most as long as the checkpoint.
+	isDue := !current.isLogRestorable() || current.ReplayBytes > max(current.CheckpointBytes/replayCostFactor, u.config.MinReplayBytes)
 	if isDue && u.isInCheckpoint.CompareAndSwap(false, true) {
 		view.Retain()
 		u.tasks.Go(func() error {

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -130,6 +131,9 @@ func (a *testArchive) restoreState(point RestorePoint) ([]byte, error) {
 	if err := source.ReplayLog(a.t.Context(), state, nil); err != nil {
 		return nil, err
 	}
+	commitIndex, err := source.FindCommitIndex(a.t.Context())
+	require.NoError(a.t, err)
+	require.EqualValues(a.t, state.GetApplied().Index, commitIndex)
 	return takeSnapshot(a.t, state), nil
 }
 
@@ -171,6 +175,19 @@ func TestRestoreReachesEveryPosition(t *testing.T) {
 	require.ErrorContains(t, err, "lacks the entries")
 	_, err = a.restoreState(RestorePoint{CommitIndex: log.baseIndex})
 	require.ErrorContains(t, err, "no complete checkpoint")
+}
+
+func TestRestoreOverlapsTheRequestsForSmallObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const objectCount, latency = 600, 50 * time.Millisecond
+		a, keys := newArchive(t), slices.Repeat([]string{"small"}, objectCount)
+		require.NoError(t, errors.Join(a.store.bucket.Initialize(t.Context()), a.store.putObject(t.Context(), keys[0], make([]byte, 400))))
+		bucket, err := (&archive.Client{BeforeRequest: func() { time.Sleep(latency) }}).GetBucket(t.Context(), "file://"+a.directory)
+		require.NoError(t, err)
+		source, startTime := Source{store: epochStore{bucket, a.store.epoch, a.store.codec}}, time.Now()
+		require.NoError(t, source.downloadObjects(t.Context(), keys, func(int, []byte) error { return nil }))
+		require.LessOrEqual(t, time.Since(startTime), (2+objectCount/maxConcurrentReads)*latency)
+	})
 }
 
 func TestRestoreStopsAtATime(t *testing.T) {

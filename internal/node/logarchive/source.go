@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	// maxConcurrentReads is the number of objects that a restore downloads at once.
-	maxConcurrentReads = 32
+	// A restore downloads as many objects at once as readAheadBytes allow at the size of the last one. Those of a quiet registry are so
+	// small that only their number matters, and S3 serves 5,500 reads a second for each prefix.
+	readAheadBytes, minConcurrentReads, maxConcurrentReads = 128 << 20, 8, 256
 	// maxPositionAge bounds how far the restored position precedes RestorePoint.Time, if the archive has later entries.
 	maxPositionAge = 5 * time.Second
 )
@@ -105,8 +106,9 @@ func (s *Source) downloadObjects(ctx context.Context, keys []string, visit func(
 	defer reads.Wait() //nolint:errcheck // The errors are in the results.
 	defer cancel()
 	var pending []chan result
+	readCount := minConcurrentReads
 	for index := range keys {
-		for len(pending) < min(maxConcurrentReads, len(keys)-index) {
+		for len(pending) < min(readCount, len(keys)-index) {
 			key, results := keys[index+len(pending)], make(chan result, 1)
 			pending = append(pending, results)
 			reads.Go(func() error {
@@ -119,6 +121,7 @@ func (s *Source) downloadObjects(ctx context.Context, keys []string, visit func(
 		if pending = pending[1:]; next.err != nil {
 			return next.err
 		}
+		readCount = min(max(readAheadBytes/len(next.content), minConcurrentReads), maxConcurrentReads, 2*readCount)
 		if err := visit(index, next.content); err != nil {
 			return err
 		}
@@ -166,32 +169,59 @@ func (s *Source) downloadCheckpoint(ctx context.Context, writer io.Writer, repor
 
 // ReplayLog advances machine from the checkpoint to the restore point. It fails rather than stop at a missing or damaged object.
 func (s *Source) ReplayLog(ctx context.Context, machine statemachine.StateMachine, reportProgress progress.Func) error {
-	err := s.replayGroups(ctx, machine, reportProgress)
-	if err == nil {
-		err = s.checkPosition(machine.GetApplied())
-	}
+	_, err := s.followLog(ctx, func(position raftlog.EntryID, chain []chunkName) (raftlog.EntryID, error) {
+		keys := make([]string, len(chain))
+		for i, name := range chain {
+			keys[i] = name.getKey()
+		}
+		err := s.downloadObjects(ctx, keys, func(index int, content []byte) (err error) {
+			reportProgress.Report("entries", position.Index-s.checkpoint.last.Index, max(cmp.Or(s.point.CommitIndex, s.logEnd.Index), position.Index)-s.checkpoint.last.Index)
+			position, err = s.applyChunk(machine, position, chain[index], content)
+			return err
+		})
+		if err != nil {
+			return position, err
+		}
+		return position, machine.Sync()
+	})
 	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w; --commit-index %d restores the entries before that", err, machine.GetApplied().Index)
 	}
 	return err
 }
 
-// checkPosition fails if applied precedes a skipped checkpoint, which has followed a gap in the log or a vouch.
-func (s *Source) checkPosition(applied statemachine.Applied) error {
-	position, err := core.IdentifyApplied(applied)
-	if newest := s.checkpoints[0].last; err == nil && position.Compare(newest) < 0 {
-		return fmt.Errorf("the log does not lead to the damaged checkpoint at term %d and commit index %d", newest.Term, newest.Index)
+// FindCommitIndex returns the index at which ReplayLog would end, from the names of the objects.
+func (s *Source) FindCommitIndex(ctx context.Context) (uint64, error) {
+	position, err := s.followLog(ctx, func(_ raftlog.EntryID, chain []chunkName) (raftlog.EntryID, error) {
+		return chain[len(chain)-1].last, nil
+	})
+	if err != nil && ctx.Err() == nil {
+		return 0, fmt.Errorf("%w; --commit-index %d restores the entries before that", err, position.Index)
 	}
-	return err
+	return min(position.Index, s.getMaxIndex()), err
 }
 
-func (s *Source) replayGroups(ctx context.Context, machine statemachine.StateMachine, reportProgress progress.Func) error {
-	for position, positionMs := s.checkpoint.last, s.checkpoint.unixMs; position.Index < s.getMaxIndex(); {
+// advanceFunc takes the objects of one group that continue the log after position, and returns the position after them.
+type advanceFunc func(position raftlog.EntryID, chain []chunkName) (raftlog.EntryID, error)
+
+// followLog returns the last position that advance has reached. It fails if that precedes a skipped checkpoint, which has followed a
+// gap in the log or a vouch.
+func (s *Source) followLog(ctx context.Context, advance advanceFunc) (position raftlog.EntryID, _ error) {
+	position = s.checkpoint.last
+	err := s.followGroups(ctx, &position, advance)
+	if newest := s.checkpoints[0].last; err == nil && position.Compare(newest) < 0 {
+		err = fmt.Errorf("the log does not lead to the damaged checkpoint at term %d and commit index %d", newest.Term, newest.Index)
+	}
+	return position, err
+}
+
+func (s *Source) followGroups(ctx context.Context, position *raftlog.EntryID, advance advanceFunc) error {
+	for positionMs := s.checkpoint.unixMs; position.Index < s.getMaxIndex(); {
 		names, err := listNames(ctx, s.store.bucket, s.store.getPrefix()+getGroupDirectory(position.Index), parseChunkName)
 		if err != nil {
 			return err
 		}
-		chain, hasLaterChunk := s.selectChunks(names, position)
+		chain, hasLaterChunk := s.selectChunks(names, *position)
 		if len(chain) == 0 {
 			// The entries of an outage of the archive all have the time of its end, so some of them may precede the point.
 			if positionTime := time.UnixMilli(positionMs); hasLaterChunk && s.point.Time.Sub(positionTime) > maxPositionAge {
@@ -203,19 +233,10 @@ func (s *Source) replayGroups(ctx context.Context, machine statemachine.StateMac
 			}
 			return fmt.Errorf("the archive lacks the entries after commit index %d, and should have them through %d", position.Index, cmp.Or(s.point.CommitIndex, s.logEnd.Index))
 		}
-		keys := make([]string, len(chain))
-		for i, name := range chain {
-			keys[i], positionMs = name.getKey(), max(positionMs, name.unixMs)
+		for _, name := range chain {
+			positionMs = max(positionMs, name.unixMs)
 		}
-		err = s.downloadObjects(ctx, keys, func(index int, content []byte) (err error) {
-			reportProgress.Report("commit_index", position.Index, cmp.Or(s.point.CommitIndex, s.logEnd.Index))
-			position, err = s.applyChunk(machine, position, chain[index], content)
-			return err
-		})
-		if err == nil {
-			err = machine.Sync()
-		}
-		if err != nil {
+		if *position, err = advance(*position, chain); err != nil {
 			return err
 		}
 	}

@@ -28,7 +28,7 @@ const (
 	maxConcurrentSteps, maxConcurrentPacks = 16, 32
 	packsPerListing                        = 1024
 	// minChunkCostBytes is the log that a restore could apply in the time that it spends on a request.
-	minChunkCostBytes = 32 << 10
+	minChunkCostBytes = 16 << 10
 	// backgroundBytesPerSecond limits the reading back of packs, and each checkpoint that a restore can do without, so that neither
 	// slows this replica or the upload of the log during a peak.
 	backgroundBytesPerSecond = 32 << 20

@@ -41,6 +41,9 @@ func (l Layout) listReplicaFileNames() []string {
 	return replicaChainFileNames
 }
 
+// RestorePlanFile makes a replica download its data from the archive, if it is in the data directory.
+const RestorePlanFile = "RESTORE-PLAN"
+
 // The subdirectories of a replica's data directory.
 const (
 	LogDirectory     = "raft"

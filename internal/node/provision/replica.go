@@ -284,7 +284,8 @@ func RecordRestore(layout Layout, document *genesis.Genesis, restoredEpoch uint6
 // created a log. A copy of that directory would overwrite the newer data on the replica's host.
 func (l Layout) CheckNoRestoredData() error {
 	for _, dataDirectory := range l.listPaths(GetDataDirectory("replica-*")) {
-		if filesystem.MayExist(filepath.Join(dataDirectory, StateDirectory)) && !filesystem.MayExist(filepath.Join(dataDirectory, LogDirectory)) {
+		isRestored := filesystem.MayExist(filepath.Join(dataDirectory, StateDirectory)) || filesystem.MayExist(filepath.Join(dataDirectory, RestorePlanFile))
+		if isRestored && !filesystem.MayExist(filepath.Join(dataDirectory, LogDirectory)) {
 			return fmt.Errorf("%s holds restored data, and a copy of it would overwrite the replica's newer data: "+
 				"first move the data directory of each replica that runs elsewhere out of %s", dataDirectory, l)
 		}
