@@ -195,3 +195,34 @@ func TestHungArchiveDelaysNoRefutationEvidenceOrVerdict(t *testing.T) {
 		require.NoError(t, submitEvidence(evictedID, lastPosition))
 	})
 }
+
+func TestPackThatEveryReplicaHasLostStopsNeitherTheUploadNorTheEviction(t *testing.T) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		sealSettling := func(subject history) string {
+			draft := c.draftClaim(subject)
+			draft.WindowMs = minWindowMs
+			return c.sealClaim(draft).GetClaimId()
+		}
+		directory, lostID := t.TempDir(), sealSettling(externalHistory)
+		expected, err := c.client.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: lostID, IncludePositions: true})
+		require.NoError(t, err)
+		for index, config := range c.configs {
+			c.stopReplica[index]()
+			require.NoError(t, c.fileSystems[index].RemoveAll(filepath.Join(provision.GetDataDirectory(config.DataDirectory), provision.BodiesDirectory)))
+		}
+		for _, startReplica := range c.startReplica {
+			startReplica()
+		}
+		laterID := sealSettling(largestHistory)
+		c.evictPositions(directory)
+		require.Less(t, c.getMetric(archiveLagSeries), maxArchiveLag.Seconds())
+
+		replica := c.newDirectClient(0)
+		requireReason(t, apierror.Unavailable, getError(replica.GetBody(t.Context(), &bcrv1.GetBodyRequest{ClaimId: lostID})))
+		unmountDirectory(t, directory)
+		lost, err := replica.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: lostID, IncludePositions: true})
+		require.NoError(t, err)
+		require.Equal(t, expected.GetPositions(), lost.GetPositions())
+		requireReason(t, apierror.Unavailable, getError(replica.GetClaim(t.Context(), &bcrv1.GetClaimRequest{ClaimId: laterID, IncludePositions: true})))
+	})
+}

@@ -11,8 +11,8 @@
 // The object epoch-markers/EPOCH precedes all of those, so that a restore notices their deletion.
 //
 // A position is a term and an index. TIME is the writer's Unix time in milliseconds, at which LAST was committed. A log object or
-// a checkpoint is written only once the archive has every pack that was sealed through LAST. Each object is a Zstandard frame with
-// a checksum. Nothing is ever deleted. See journal/log-archive.md.
+// a checkpoint is written only once the archive has every pack that was sealed through LAST and is not lost. Each object is a Zstandard frame
+// with a checksum. Nothing is ever deleted. See journal/log-archive.md.
 package logarchive
 
 import (

@@ -2,6 +2,7 @@ package logarchive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
 	"github.com/wuyan-lending/bcr/internal/node/archive"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
+	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
@@ -240,7 +242,13 @@ func (u *upload) uploadPacks(ctx context.Context, view *registry.View) error {
 		writes, ctx := errgroup.WithContext(ctx)
 		writes.SetLimit(maxConcurrentPacks)
 		for _, pack := range slices.DeleteFunc(packs, func(pack registry.Pack) bool { return pack.IsArchived }) {
-			writes.Go(func() error { return u.uploadPack(ctx, pack) })
+			writes.Go(func() error {
+				err := u.uploadPack(ctx, pack)
+				if errors.Is(err, packcore.ErrLost) && view.GetArchive().AllowsEviction {
+					return nil // verifyPacks records the loss, after which a restore that keeps the archive does without the pack.
+				}
+				return err
+			})
 		}
 		if err := writes.Wait(); err != nil {
 			return err
