@@ -106,3 +106,15 @@ An execution trace of a saturated replica showed peer writers waiting in Go's ru
 | None | 19 to 24 | 41 to 63 | |
 | Wake callers after `Flush` | 20 to 23 | 48 to 58 | No gain |
 | Wake them four at a time, from a goroutine that yields | 15 to 17 | 34 to 42 | Rejected: 2% less throughput, and that goroutine could starve under open-loop overload |
+
+## One copy of an append
+
+In the whole book, encoding messages was 9.2 of the 45 GB that a leader allocated, and 1.3 of its event loop's 2.0 s in a profile. Each append was copied into a Raft message, again into its envelope, and twice more by the receiver.
+The envelope now precedes those bytes in the frame, and the receiver shares the frame's memory. The bytes on the wire are the same.
+
+| `BenchmarkOpenLoop/rate=30000`, three alternating runs on 4 shared cores | Before | After |
+|---|---|---|
+| kB allocated for a command of 1 KiB, by five replicas | 31.3 | 22.6 |
+| Cores for a replica | 0.50, 0.45, 0.51 | 0.43, 0.46, 0.43 |
+
+Sharing one encoding of the entries between the followers would save three more of the leader's copies. It needs a new field, and was not built.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
@@ -56,8 +55,8 @@ func newEnvironment(replica *Replica, snapshots *snapshot.Receiver) *environment
 func (e *environment) registerHandlers() {
 	replica := e.replica
 	e.transport.HandleMessage(messageMethod, func(from uint64, payload []byte) {
-		message := &pb.Message{}
-		if err := proto.Unmarshal(payload, message); err != nil {
+		message, err := decodeMessage(payload)
+		if err != nil {
 			replica.config.Logger.Warn("dropped a malformed peer message", "from", from, "error", err)
 			return
 		}
@@ -96,8 +95,8 @@ func (e *environment) runWorker(ctx context.Context, worker core.Worker) {
 func (e *environment) Now() time.Duration { return time.Since(e.startTime) }
 
 func (e *environment) Send(to uint64, lane lanes.Lane, message *pb.Message) {
-	payload, err := proto.Marshal(message)
-	if err != nil || !e.transport.Send(to, lane, messageMethod, payload) {
+	head, tail, err := encodeMessage(message)
+	if err != nil || !e.transport.Send(to, lane, messageMethod, head, tail) {
 		e.replica.metrics.droppedMessages.Inc()
 	}
 }

@@ -55,7 +55,7 @@ func (c *connection) enqueueFrame(outgoing frame) error {
 		return errQueueFull
 	}
 	c.queue = append(c.queue, outgoing)
-	c.queuedBytes += len(outgoing.payload)
+	c.queuedBytes += outgoing.getPayloadBytes()
 	setSignal(c.wake)
 	return nil
 }

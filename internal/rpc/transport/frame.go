@@ -43,11 +43,15 @@ type frame struct {
 	callID  uint64
 	method  string
 	payload []byte
+	// tail continues the payload of an outgoing frame.
+	tail []byte
 }
 
+func (f frame) getPayloadBytes() int { return len(f.payload) + len(f.tail) }
+
 func (f frame) checkLimits() error {
-	if len(f.method) > maxMethodBytes || len(f.payload) > MaxPayloadBytes {
-		return fmt.Errorf("method %q with a payload of %d bytes exceeds the frame limits", f.method, len(f.payload))
+	if len(f.method) > maxMethodBytes || f.getPayloadBytes() > MaxPayloadBytes {
+		return fmt.Errorf("method %q with a payload of %d bytes exceeds the frame limits", f.method, f.getPayloadBytes())
 	}
 	return nil
 }
@@ -55,13 +59,14 @@ func (f frame) checkLimits() error {
 func writeFrame(writer io.Writer, outgoing frame) error {
 	header := make([]byte, 0, frameHeaderBytes+len(outgoing.method))
 	header = append(header, byte(outgoing.kind), byte(len(outgoing.method)))
-	header = binary.BigEndian.AppendUint32(header, uint32(len(outgoing.payload)))
+	header = binary.BigEndian.AppendUint32(header, uint32(outgoing.getPayloadBytes()))
 	header = binary.BigEndian.AppendUint64(header, outgoing.callID)
-	if _, err := writer.Write(append(header, outgoing.method...)); err != nil {
-		return err
+	for _, part := range [...][]byte{append(header, outgoing.method...), outgoing.payload, outgoing.tail} {
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
 	}
-	_, err := writer.Write(outgoing.payload)
-	return err
+	return nil
 }
 
 func readFrame(reader io.Reader) (frame, error) {

@@ -38,7 +38,7 @@ func TestEachCertificateRoleReachesOnlyItsOwnHandlers(t *testing.T) {
 		transporttest.WaitUntilConnected(t, endpoint, 1)
 	}
 
-	require.True(t, gateway.Send(1, lanes.Raft, "peer", nil))
+	require.True(t, gateway.Send(1, lanes.Raft, "peer", nil, nil))
 	caller, err := gateway.Call(t.Context(), 1, lanes.Raft, "gateway", nil)
 	require.NoError(t, err)
 	require.Equal(t, []byte{3}, caller)

@@ -131,15 +131,15 @@ func (t *Transport) Close() (err error) {
 // ID returns this replica's id.
 func (t *Transport) ID() uint64 { return t.config.Identity.ReplicaID }
 
-// Send queues a message without blocking, and takes ownership of payload. It returns false if the lane is
+// Send queues a message, whose payload is head followed by tail, without blocking. The caller must modify neither afterwards. It returns false if the lane is
 // disconnected or full. Queued messages arrive in order, unless the connection fails.
-func (t *Transport) Send(to uint64, lane lanes.Lane, method string, payload []byte) bool {
-	established := t.findConnection(to, lane)
-	if established == nil || established.enqueueFrame(frame{kind: frameMessage, method: method, payload: payload}) != nil {
+func (t *Transport) Send(to uint64, lane lanes.Lane, method string, head, tail []byte) bool {
+	established, message := t.findConnection(to, lane), frame{kind: frameMessage, method: method, payload: head, tail: tail}
+	if established == nil || established.enqueueFrame(message) != nil {
 		t.metrics.droppedMessages.Inc()
 		return false
 	}
-	t.metrics.sentBytes[lane].Add(float64(len(payload)))
+	t.metrics.sentBytes[lane].Add(float64(message.getPayloadBytes()))
 	return true
 }
 

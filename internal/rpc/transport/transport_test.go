@@ -97,7 +97,7 @@ func TestMessagesArriveInOrder(t *testing.T) {
 		received <- [2]uint64{from, binary.BigEndian.Uint64(payload)}
 	})
 	for i := range uint64(messageCount) {
-		require.True(t, pair.client.Send(2, lanes.Log, "count", binary.BigEndian.AppendUint64(nil, i)))
+		require.True(t, pair.client.Send(2, lanes.Log, "count", make([]byte, 4), binary.BigEndian.AppendUint32(nil, uint32(i))))
 	}
 	for i := range uint64(messageCount) {
 		require.Equal(t, [2]uint64{1, i}, <-received)
@@ -153,7 +153,7 @@ func TestCallInterruptedByDisconnectHasUnknownOutcome(t *testing.T) {
 func TestBlockedLaneDropsMessagesAndSparesOtherLanes(t *testing.T) {
 	pair, payload := newPair(t, nil), make([]byte, 1<<20)
 	pair.server.HandleMessage("block", func(uint64, []byte) { <-t.Context().Done() })
-	for queuedCount := 0; pair.client.Send(2, lanes.Body, "block", payload); queuedCount++ {
+	for queuedCount := 0; pair.client.Send(2, lanes.Body, "block", nil, payload); queuedCount++ {
 		require.Less(t, queuedCount, 200)
 	}
 	require.NoError(t, pair.callServer(t.Context(), "echo"))
