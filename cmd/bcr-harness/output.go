@@ -58,6 +58,7 @@ func printReport(output io.Writer, report *harness.Report) {
 		fmt.Fprintf(output, "surge\t%.0f claims sent and %.0f sealed a second, clock at %.1f%%, %d failed verdict attempts, recovered after %.0f ms\n",
 			surge.SentPerSecond, surge.SealedPerSecond, 100*surge.ClockRate, surge.FailedVerdictCount, surge.RecoveryMs)
 		printLatency(output, "verdict in the surge", surge.VerdictLatency)
+		printLatency(output, "overtaking", surge.Overtaking)
 	}
 	if archive := report.Archive; archive != nil {
 		fmt.Fprintf(output, "archive\t%.1f%% of the gateways' pack bytes went straight to it; it caught up %.0f ms after the faults\n", 100*archive.DirectShare, archive.RecoveryMs)

@@ -1,9 +1,14 @@
 package harness
 
 import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/checker"
+	"github.com/wuyan-lending/bcr/internal/testkit/harness/history"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/latency"
 )
 
@@ -21,6 +26,8 @@ type SurgeReport struct {
 	FailedVerdictCount int `json:"failed_verdict_count"`
 	// RecoveryMs runs from the end of the surge to that of the last attempt to seal that failed, or ended over 500 ms after its claim was due.
 	RecoveryMs float64 `json:"recovery_ms"`
+	// Overtaking is the time for which each sealed claim still waited after the first seal of a claim that was first sent after it.
+	Overtaking latency.Summary `json:"overtaking_ms"`
 }
 
 // newSurgeReport returns nil if duration is 0.
@@ -51,6 +58,30 @@ func newSurgeReport(analysis *checker.Analysis, duration time.Duration) *SurgeRe
 			report.FailedVerdictCount++
 		}
 	}
-	report.VerdictLatency = latency.Summarize(latencies)
+	report.VerdictLatency, report.Overtaking = latency.Summarize(latencies), latency.Summarize(measureOvertaking(analysis.SealWrites))
 	return report
+}
+
+// measureOvertaking returns the values of SurgeReport.Overtaking, from the newest claim to the oldest.
+func measureOvertaking(writes []history.Write) (durations []time.Duration) {
+	const never = time.Duration(math.MaxInt64)
+	intervals := map[int]history.Interval{}
+	for _, write := range writes {
+		interval, isKnown := intervals[write.Target]
+		if !isKnown {
+			interval = history.Interval{Start: never, End: never}
+		}
+		if interval.Start = min(interval.Start, write.Start); write.IsSuccess() {
+			interval.End = min(interval.End, write.End)
+		}
+		intervals[write.Target] = interval
+	}
+	firstEnd := never
+	for _, interval := range slices.SortedFunc(maps.Values(intervals), func(left, right history.Interval) int { return cmp.Compare(right.Start, left.Start) }) {
+		if interval.End != never {
+			firstEnd = min(firstEnd, interval.End)
+			durations = append(durations, interval.End-firstEnd)
+		}
+	}
+	return durations
 }

@@ -51,16 +51,24 @@ func TestSettledRateOfALoadShorterThanItsWindowCountsEverySettlement(t *testing.
 	require.Equal(t, 0.5, measureSettledRate([]time.Duration{10 * time.Second, 14 * time.Second}, 10*time.Second, time.Second))
 }
 
+func buildWrite(target int, start, end time.Duration, reason apierror.Reason) history.Write {
+	return history.Write{Target: target, Call: history.Call{Interval: history.Interval{Start: start, End: end}, Scheduled: start, Reason: reason}}
+}
+
 func TestSurgeEndsWithTheLastRefusedOrSlowSeal(t *testing.T) {
-	buildWrite := func(target int, start, end time.Duration, reason apierror.Reason) history.Write {
-		return history.Write{Target: target, Call: history.Call{Interval: history.Interval{Start: start, End: end}, Scheduled: start, Reason: reason}}
-	}
 	writes := []history.Write{
 		buildWrite(0, 0, time.Second, 0), buildWrite(1, time.Second, 3*time.Second, 0), buildWrite(2, 9*time.Second, 9*time.Second, 0),
 		buildWrite(3, 4*time.Second, 4*time.Second, apierror.Overloaded),
 	}
 	for writeCount, expectedMs := range map[int]float64{3: 1000, 4: 2000} {
 		actual := newSurgeReport(&checker.Analysis{History: &history.History{SealWrites: writes[:writeCount]}}, 2*time.Second)
-		require.Equal(t, &SurgeReport{SentPerSecond: 1, SealedPerSecond: 0.5, RecoveryMs: expectedMs}, actual)
+		require.Equal(t, &SurgeReport{SentPerSecond: 1, SealedPerSecond: 0.5, RecoveryMs: expectedMs, Overtaking: latency.Summary{Count: 3}}, actual)
 	}
+}
+
+func TestOvertakingCountsFromTheFirstAttempt(t *testing.T) {
+	writes := []history.Write{
+		buildWrite(0, 0, 1, apierror.Overloaded), buildWrite(1, 2, 4, 0), buildWrite(2, 3, 3, apierror.Overloaded), buildWrite(3, 4, 6, 0), buildWrite(0, 5, 9, 0),
+	}
+	require.Equal(t, []time.Duration{0, 0, 5}, measureOvertaking(writes))
 }
