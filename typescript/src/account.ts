@@ -21,9 +21,9 @@ import {
   type ClaimPlan,
   type ClaimRequest,
   type ClaimTerms,
+  findUnclaimedRange,
   getCoverageMinimums,
   getMaxAgeMs,
-  isScopeUnclaimed,
   type PreparedClaim,
   prepareClaims,
   prepareWithFallbacks,
@@ -118,8 +118,8 @@ export class Account {
 
   /** Returns plan without the claims that submitPlan would skip, or plan itself if there are none. */
   async refreshPlan(plan: ClaimPlan): Promise<ClaimPlan> {
-    const isUnclaimed = await Promise.all(plan.claims.map(({ scope }) => this.#isUnclaimed(scope, plan)));
-    const claims = plan.claims.filter((_, index) => isUnclaimed[index]);
+    const ranges = await Promise.all(plan.claims.map(({ scope }) => this.#findUnclaimedRange(scope, plan)));
+    const claims = plan.claims.filter((_, index) => ranges[index]);
     return claims.length === plan.claims.length ? plan : { ...plan, claims, totalBond: sumBonds(claims) };
   }
 
@@ -217,22 +217,24 @@ export class Account {
   }
 
   async #isStillNeeded(claim: PreparedClaim, plan: ClaimPlan, options: RetryOptions): Promise<boolean> {
-    const [isUnclaimed, omitted] = await Promise.all([
-      this.#isUnclaimed(claim.scope, plan, options),
-      findOmittedPosition(this.client, claim, options),
-    ]);
-    if (isUnclaimed) refuseOmission(omitted);
-    return isUnclaimed;
+    const planned = await this.#findUnclaimedRange(claim.scope, plan, true, options);
+    if (planned) refuseOmission(await findOmittedPosition(this.client, { ...claim, planned }, options));
+    return planned !== undefined;
   }
 
-  #isUnclaimed(scope: Scope, plan: ClaimPlan, options?: RetryOptions) {
+  #findUnclaimedRange(scope: Scope, plan: ClaimPlan, listsRequiredMembers = false, options?: RetryOptions) {
     const query = { scope, coverageMinimums: getCoverageMinimums(plan), maxAgeMs: getMaxAgeMs(plan.terms.policy) };
-    return isScopeUnclaimed(this.client, { ...query, account: this.signer.address }, options);
+    return findUnclaimedRange(this.client, { ...query, account: this.signer.address, listsRequiredMembers }, options);
   }
 
-  #isRequestUnclaimed({ request, maxAgeMs, coverageMinimums }: StoredClaim, options: RetryOptions) {
-    const scope = requireField(request.claim?.scope, "claim.scope");
-    return isScopeUnclaimed(this.client, { account: this.signer.address, scope, coverageMinimums, maxAgeMs }, options);
+  async #isRequestUnclaimed({ request, maxAgeMs, coverageMinimums }: StoredClaim, options: RetryOptions) {
+    const query = {
+      account: this.signer.address,
+      scope: requireField(request.claim?.scope, "claim.scope"),
+      coverageMinimums,
+      maxAgeMs,
+    };
+    return (await findUnclaimedRange(this.client, query, options)) !== undefined;
   }
 
   async #isSealed(claim: Claim, options: RetryOptions): Promise<boolean> {

@@ -4,7 +4,7 @@ import type { CallOptions, Client as ServiceClient } from "@connectrpc/connect";
 import type { Client } from "./client.js";
 import { RegistryError, requireField } from "./errors.js";
 import { Reason } from "./generated/bcr/v1/errors_pb.js";
-import { type PlanClaimsResponse, Renewal } from "./generated/bcr/v1/registry_pb.js";
+import { type PlanClaimsResponse, type PlannedRange, Renewal } from "./generated/bcr/v1/registry_pb.js";
 import type { SourceService } from "./generated/bcr/v1/source_pb.js";
 import { type Authorization, type Limits, type Scope, ScopeSchema } from "./generated/bcr/v1/types_pb.js";
 import type { Policy } from "./generated/bcr/v1/verdict_pb.js";
@@ -100,15 +100,15 @@ export function getMaxAgeMs({ target, maxAgeMs }: Policy): bigint {
 }
 
 /**
- * Reports whether scope is still worth a bond of account. It is not if it has only blocks that are newer than an open claim of
- * that account, which another device has made from an earlier plan.
+ * Returns the first range of scope that needs a claim, if scope is still worth a bond of account. It is not if it has only blocks
+ * that are newer than an open claim of that account, which another device has made from an earlier plan.
  */
-export async function isScopeUnclaimed(
+export async function findUnclaimedRange(
   client: Client,
-  query: { account: string; scope: Scope; coverageMinimums: CoverageMinimums; maxAgeMs: bigint },
+  query: { account: string; scope: Scope; coverageMinimums: CoverageMinimums; maxAgeMs: bigint; listsRequiredMembers?: boolean },
   options?: CallOptions,
-): Promise<boolean> {
-  const { account, scope, coverageMinimums, maxAgeMs } = query;
+): Promise<PlannedRange | undefined> {
+  const { account, scope, coverageMinimums, maxAgeMs, listsRequiredMembers } = query;
   const { ranges } = await client.registry.planClaims(
     {
       wallet: scope.subject,
@@ -119,10 +119,11 @@ export async function isScopeUnclaimed(
       windowMs: coverageMinimums.minWindowMs,
       throughHeight: scope.throughHeight,
       renewal: Renewal.AFTER_SETTLEMENT,
+      listsRequiredMembers,
     },
     options,
   );
-  return ranges[0]?.minMemberCount === 0;
+  return ranges[0]?.minMemberCount === 0 ? ranges[0] : undefined;
 }
 
 /** Returns the first result of prepare for source or one of its fallbacks, or throws the error of source. */

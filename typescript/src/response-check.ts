@@ -55,6 +55,7 @@ export function checkResponse(request: object, response: unknown): void {
     checkTotalCount("events", response.events.length, response.eventCount + response.uncountedEventCount);
   } else if (isMessage(response, PlanClaimsResponseSchema)) {
     checkPresence("context", response.context);
+    for (const { requiredMembers } of response.ranges) checkResponse({}, requiredMembers);
   } else if (isMessage(response, ListRequiredMembersResponseSchema)) {
     if (response.eventCount === undefined) throw new Error("the response has no eventCount");
     checkBatchSize("heights", response.heights.length, response.eventCount);

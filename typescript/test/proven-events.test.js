@@ -62,6 +62,26 @@ test("a plan is checked against an event that was proven during the call of the 
   await assert.rejects(account.planClaims({ prepareClaim }, { policy }), { reason: Reason.MEMBERS_MISMATCH });
 });
 
+for (const [fromHeight, expectedListCount] of [
+  [0n, 0],
+  [6n, 1],
+]) {
+  test(`a claim that is unclaimed from height ${fromHeight} is checked with ${expectedListCount} further calls`, async (context) => {
+    const { fake, account } = createFixture();
+    const { registry } = account.client;
+    const plan = await account.planClaims(emptySource, { policy });
+    fake.positions = [heldPosition];
+    const requiredMembers =
+      fromHeight > heldPosition.height ? { heights: [], logIndexes: [] } : await registry.listRequiredMembers();
+    registry.planClaims = async ({ listsRequiredMembers }) => ({
+      ranges: [{ fromHeight, throughHeight: 9n, minMemberCount: 0, ...(listsRequiredMembers && { requiredMembers }) }],
+    });
+    const { mock } = context.mock.method(registry, "listRequiredMembers");
+    await assert.rejects(account.submitPlan(plan), { reason: Reason.MEMBERS_MISMATCH });
+    assert.deepEqual([mock.callCount(), fake.sealCount], [expectedListCount, 0]);
+  });
+}
+
 test("a stored claim that omits a held event is deleted and not resent", async () => {
   const { fake, account } = await storeClaimThatOmitsHeldEvent();
   await assert.rejects(account.resendStoredClaim(address), /which the registry already holds/);
