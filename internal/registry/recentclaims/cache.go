@@ -29,7 +29,7 @@ type Terms struct {
 }
 
 // Cache holds the terms of consecutive claims through the last one, so that neither a tick nor a refutation reads them from
-// a file or looks up their settlements. It begins empty, and forgets the claims that are settled or exceed its limit. It changes
+// a file or looks up their settlements. It forgets the claims that are settled or exceed its limit. It changes
 // only the cost of an entry, never its result. The store's writer owns it.
 type Cache struct {
 	// chunks has the claims from first and before end.
@@ -40,6 +40,17 @@ type Cache struct {
 
 // New returns an empty cache of about maxClaimCount claims.
 func New(maxClaimCount int) Cache { return Cache{maxChunkCount: max(maxClaimCount/claimsPerChunk, 1)} }
+
+// ReserveClaims fills the empty c with zero terms for as many of the last claims from first through last as it can hold. It returns the first of
+// those, and the caller sets their terms.
+func (c *Cache) ReserveClaims(first, last claimlog.Sequence) claimlog.Sequence {
+	c.end = last + 1
+	c.first = c.end - min(c.end-first, claimlog.Sequence(c.maxChunkCount*claimsPerChunk))
+	for sequence := c.first; sequence < c.end; sequence += claimsPerChunk {
+		c.chunks = append(c.chunks, new([claimsPerChunk]Terms))
+	}
+	return c.first
+}
 
 // FindTerms returns nil if c, which may be nil, lacks the claim with sequence.
 func (c *Cache) FindTerms(sequence claimlog.Sequence) *Terms {
