@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -18,11 +19,11 @@ import (
 const genesisMarkerName = "genesis"
 
 // GetFingerprint returns the fingerprint of Config.Genesis, which takes seconds for millions of balances.
-func (s *Store) GetFingerprint() fingerprint.Fingerprint { return s.fingerprint }
+func (s *Store) GetFingerprint() fingerprint.Fingerprint { return s.getFingerprint() }
 
 // checkGenesis returns an error unless the configured genesis has the fingerprint original. It may add the chain id.
 func (s *Store) checkGenesis(original fingerprint.Fingerprint) error {
-	if names := original.ListEdits(s.fingerprint); len(names) > 0 {
+	if names := original.ListEdits(s.getFingerprint()); len(names) > 0 {
 		return apierror.New(apierror.WrongRegistry, "the genesis file differs in %s from the one that created the state in %s: "+
 			"restore the file, and change a running registry with the operator's commands", strings.Join(names, ", "), s.directory.Path)
 	}
@@ -40,9 +41,13 @@ func (s *Store) openWithGenesis() error {
 	switch {
 	case err != nil:
 	case stored != "":
-		if err = s.checkGenesis(fingerprint.Fingerprint(stored)); err == nil && fingerprint.Fingerprint(stored) != s.fingerprint {
+		// openCurrent makes the check itself before it replaces a generation.
+		s.storedFingerprint = fingerprint.Fingerprint(stored)
+		err = s.openCurrent(nil)
+		if err = cmp.Or(s.checkGenesis(s.storedFingerprint), err); err == nil && s.storedFingerprint != s.getFingerprint() {
 			err = s.storeFingerprint()
 		}
+		return err
 	case current.Number == 0:
 		err = s.storeFingerprint()
 	default:
@@ -55,7 +60,7 @@ func (s *Store) openWithGenesis() error {
 }
 
 func (s *Store) storeFingerprint() error {
-	return s.directory.MoveMarker(genesisMarkerName, string(s.fingerprint))
+	return s.directory.MoveMarker(genesisMarkerName, string(s.getFingerprint()))
 }
 
 const (
