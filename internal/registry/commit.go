@@ -13,7 +13,7 @@ import (
 )
 
 // maxInlineWriteCount is the size of a commit above which waking another thread costs less than the commit.
-const maxInlineWriteCount = 12
+const maxInlineWriteCount = 40
 
 // pendingNode is the input of the wallet node of a new claim. head is the wallet's before it. Without a subject, only
 // span.LastSequence is set.
