@@ -78,3 +78,31 @@ With 18,000 borrowers the sources refused nothing, and were about 70% idle. A ge
 ## What carries over
 
 All of it applies to an EVM source. Small claims gain only in a client with many in progress, such as `bcr claim submit --wallets`. The TypeScript client still lets a shard gather.
+
+## Fewer requests and bytes
+
+On separate machines, each of ten generators sent a shard about 360 claims a second, so a batch of 20 ms had about seven. A batch of a client with over 1,280 claims in progress now waits up to 40 ms.
+`RunningSource/paced` at 2,000 claims a second, on eight shards, with `countClaims` fixed at 2,300 for the trial. The two alternated three times:
+
+| Longest delay | Sources, µs a claim | Client's calls | Latency: p50; p99, ms |
+|---|---|---|---|
+| 20 ms | 726; 695; 615 | 384; 355; 304 | 20; 52 to 56 |
+| **40 ms** | 628; 604; 565 | 328; 331; 315 | 31; 84 to 85 |
+
+That run's median seal took 635 ms. One request for both listings and parts would gain as much without the delay, but needs another method.
+
+Three smaller changes were timed only together, with both versions running at once (`routed`): the client's calls of eight shards went from 369, 417 and 376 µs a claim to 318, 389 and 352. Those of an undivided source
+went from 110, 100 and 115 to 103, 90 and 116.
+
+- A batch has each filter once, and its responses have none. The built-in filter has 2.2 kB, so that saves up to 3 kB of the 37 that a claim exchanges with its source (arithmetic).
+- Parts are decompressed by the goroutine that merges them, into reused memory.
+- A batch resets its callers' download timers only after its first second.
+
+**The client's target stays missed.** That run's generators took 790 µs a claim, of which merging parts was 15%, the HTTP write loop 10%, reading unary responses 9%, the scheduler 9% and signing 7%. Two designs were estimated from it, and not built:
+
+| Design | Client | Others |
+|---|---|---|
+| The gateway merges the parts | 55 µs less. It must still decompress and hash them for the root that it signs. | The gateway about 10 more; another form of claim |
+| The same, and the shards send each member's leaf | 80 µs less | 14% more bytes from the shards; about 20 µs more in all |
+
+Neither reaches 150 µs, because 34 kB still arrive and leave. Siblings are most of those bytes. Shorter hashes would change every attested root, and a gateway that held one more level of each block's tree would need 2.6 GB to save one sibling of about seven.

@@ -47,3 +47,21 @@ A second kernel interleaves two padded messages from the same queues. It also ta
 
 With `GODEBUG=cpu.avx512f=off`, [proving a member](proving-cost.md#format-4-and-packed-groups) fell from 4,055, 2,589 and 3,321 ns to 3,726, 2,226 and 2,929. With AVX-512 it fell by 1 to 2%. Verification uses the same code, and was not timed.
 Inner nodes stay with gohashtree, which took about 37 ns for the two blocks of one.
+
+## The rest of a verification
+
+On separate machines, verifying members was 41% of a gateway. Of that, hashing was 29%, decompressing into a new buffer 20%, compressing again to check that the body is canonical 12%, and reading the events roots 11%.
+
+`VerifyMembers/10000/compressed`, with two versions on one core at the same time, three times:
+
+| Change | Gain by itself |
+|---|---|
+| **The verifier uses the prover's loop,** which schedules no pointers, and a closed form for the number of siblings | 2 to 4% |
+| **Matching by the last 8 bytes of each slot** | 2 to 3% |
+| **`VerifyForSeal` decompresses into reused memory,** and copies only the last matches | 1 to 4% |
+| Queues of 128 leaves, which [the source needs](proving-cost.md#local-changes-and-their-limit) | None |
+| Reading a position's three varints without branches | None |
+
+Together, a member went from 707, 1,040 and 872 ns to 655, 979 and 793, and without AVX-512 from 1,180, 1,057 and 1,092 to 1,107, 988 and 995. The reused memory should gain more on a gateway, whose new buffers are cold; that was not measured.
+
+The roofline of 60 µs a claim is the hashing alone without AVX-512: 21 blocks a member at 18 ns. Checking the canonical form during decompression could save about a tenth more, but would state its rules twice.

@@ -177,3 +177,58 @@ Eight shards of 500,000 blocks hardly gain, because their groups were already sm
 
 The design's 62 µs assumed whole trees. With the 14 bytes an event that fit on one machine, hashing alone takes 100 µs on such a processor. No other part has more than a seventh.
 Fewer bytes on the wire would save at most the 109 µs of copies and sending, and [no sibling can be derived](claim-parts.md#options).
+
+## Local changes, and their limit
+
+**The target stays missed.** These changes gain about a tenth together. Eight shards on separate machines, in seconds 8 to 18 of a whole book at 82cd6bb5, spent their time like this:
+
+| Part | Share |
+|---|---|
+| Locating, loading and searching the tables | 15% |
+| Pairing and hashing inner nodes | 13% |
+| Encoding and sending the response | 12% |
+| Matching events, and hashing their leaves | 9% |
+| Generating the events | 7% |
+| Compressing and joining | 5% |
+| The scheduler; the index; refutations | 4% each |
+| The rest, mostly HTTP, decoding and the garbage collector | 27% |
+
+The trials below used 1M blocks with the `full` chain's groups: 4 undivided, and 2 on eight shards. The load average was 30 to 50, and equal runs one after another differed by up to a third.
+So two versions always ran at the same time, three times: `Prover/distinct` on one core, where equal programs agree within 0.5%, or `RunningSource` over TLS on four.
+
+| Change | Gain by itself | Measured on |
+|---|---|---|
+| Search a table 3 blocks before its groups are read, and prefetch it 8 before, **instead of** touching all 128 in one loop (1e43dce5) | 5 to 6% **slower** | The prover |
+| **The same, after that loop** | 2 to 3% | The prover |
+| **One loop for proving and verifying** multiproofs, with the XOR in registers | None; it is less code | The prover |
+| **Match by the last 8 bytes of each slot,** and compare without `memequal` | 0 to 2% | The prover |
+| **Queue 128 leaves instead of 16** | 8% (one run); it undoes the loss described below | A running source |
+| **Recycle a response's proofs,** and take a builder only with a slot | Resident heap 0.7 GB instead of 1.8. CPU time was not separated. | A running source |
+| **Divide a large claim into at most 4 parts instead of 20** | 2 to 4%, with `GOMAXPROCS=32` | A running source, at 2,000 claims a second |
+| Unroll the search of the filters four times | None | The prover |
+| Derive the seeds of all of a transaction's addresses at once | None | The prover |
+
+| All of the kept changes | Before | After |
+|---|---|---|
+| The prover, ns a member | 1,616; 1,698; 1,783 | 1,531; 1,629; 1,693 |
+| The same without AVX-512 | 1,966; 2,141; 2,358 | 1,883; 2,067; 2,246 |
+| An undivided source, µs a claim (`routed`) | 386; 331; 379 | 337; 293; 358 |
+| Eight shards, µs a claim | 691; 776; 639 | 579; 698; 596 |
+
+Two other runs of the undivided source gained 4 and 7%. The last two rows include [shared filters](claim-parts.md#fewer-requests-and-bytes). Three alternating rounds of the shards, one version after the other, showed nothing: 451, 522 and 597 against 408, 589 and 596.
+
+Wrong guesses:
+
+- That software prefetch would hide the tables' misses. We infer that a prefetch waits for its page walk, so that only a loop of plain loads overlaps many walks.
+- That the prover's gains would carry over. At first the running source gained nothing: `hashLanes` had gone from 52 to 73 µs a claim, with the same code. The excess was in its first instructions, when a single call
+  followed the generator and its prefetches. Longer queues restored it.
+- The last two trials of the first table, and the division into parts, first showed 4 to 5% each. One of the two directories had been evicted and read back in small pages. Comparisons now use the same files, or two fresh copies.
+
+### What stands in the way
+
+- **Hashing is at the processor's limit.** A member of a group of 4 needs 33 SHA-256 blocks. Without AVX-512 they take about 18 ns each, which is 25% of a running source and about 93 µs a claim. With it they take 11 ns.
+  Only smaller groups or stored nodes remove them. Groups of 2 would need 79 GB for the undivided `full` chain, and groups of 1 would need 19 GB on each of 8 shards, beside its index.
+  Storing both siblings above the two lowest levels would save about 7% for 12% more disk, and would need checksums again (arithmetic).
+- **Nothing else is large.** After hashing come `memmove` at 6% and pairing at 5%. No other function of the source has over 3%.
+- **A shard's requests.** At 2,000 claims a second from 8 mostly idle shards, a claim costs 1,170 to 1,310 µs if its calls have no batches, and [565 to 630](claim-parts.md#fewer-requests-and-bytes) with them. Without batches the prover is 20% of the profile.
+  Each request wakes a thread with cold caches, and the runtime's `sysmon` with it, which alone is 10%.

@@ -72,3 +72,24 @@ An undivided source of 300,000 blocks had a random half of its tables evicted in
 
 At full size the disk is the limit. At 30,000 claims a second, each of 16 shards proves 285,000 members a second, so half of its tables would need 140,000 random reads a second until the file is back. No change was made for this.
 Not built: a second prefetch for tables of over 32 KiB, whose entries and differences still fault one at a time.
+
+## At a fixed rate
+
+A closed loop of 512 callers measures its own queue. `RunningSource/paced` instead starts 1,000 claims a second, and gives the p99 of those with over 5,000 members. A run has 4,000 claims, so that is the slowest of about 35.
+New processes served 1M blocks on 4 cores, with a random half of the tables and their offsets evicted in pieces of 64 KiB. The index was cached. The variants alternated, and each row includes the bold ones above it.
+
+| Large claims' p99, ms | Eight shards that share the cores and the disk | Their major faults | An undivided source |
+|---|---|---|---|
+| Before | 630; 737; 816 | 1,600 to 2,200 | 195; 278; 251; and 828 in another round |
+| **Prefetch up to 256 KiB of a table instead of 32** | 549; 646; 611 | 440 to 510 | |
+| **Prefetch all of a claim's tables before its first task** | 733; 694; 505 | 290 to 440 | 150; 139; 196; and 173; 131 in other rounds |
+| The read-back has at most 1 MiB in the disk's queue | 616; 756; 1,121 | 310 to 770 | 122; 106 |
+| The same, and it rests two thirds of the time (1b4ee90c) | 294 | 600 | 116; 62 |
+| No read-back | 149; 333; 234 | 730 to 1,100 | 115; 95, with a file that is still incomplete at the end |
+
+With everything cached, the eight shards took 118 ms. **One source on its machine meets 0.5 s at this rate, and did before in three runs of four. Eight on one machine miss it,** and the read-back is the cause: eight passes at once take the cores and the disk's queue for the first seconds.
+
+Wrong guess: that the pass hurts through the depth of its readahead. A shallow queue alone gained nothing. Prefetching the whole claim shows no gain by itself on the shards either; it stays because a slower disk charges each of a task's two waits.
+
+We kept the full pass. A deployment has one for each machine, and at full load the disk cannot serve the random reads, so that a pass at a third of the speed would prolong the outage. That trade-off needs separate machines, and was not measured.
+**A saturated source still misses the target,** cached or not: its large claims queue for a slot, and p99 was 0.9 to 2.4 s with cached tables.
