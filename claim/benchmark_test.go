@@ -50,15 +50,19 @@ func buildSparseClaim(b testing.TB, memberCount int) (*claim.Claim, *memberproof
 	}, &builder, roots
 }
 
+func newRootLookup(rootsByHeight []common.Hash) claim.BatchRootLookup {
+	return func(heights []uint64, roots []common.Hash) error {
+		for i, height := range heights {
+			roots[i] = rootsByHeight[height]
+		}
+		return nil
+	}
+}
+
 func BenchmarkVerifyMembers(b *testing.B) {
 	for _, memberCount := range []int{1, 10, 100, claim.MaxMembers} {
 		statement, builder, roots := buildSparseClaim(b, memberCount)
-		lookup := func(heights []uint64, found []common.Hash) error {
-			for i, height := range heights {
-				found[i] = roots[height]
-			}
-			return nil
-		}
+		lookup := newRootLookup(roots)
 		for form, proven := range map[string]claim.ProvenMembers{"packed": builder.ProvenMembers(), "compressed": builder.CompressedMembers()} {
 			b.Run(fmt.Sprintf("%d/%s", memberCount, form), func(b *testing.B) {
 				for b.Loop() {

@@ -56,12 +56,8 @@ func TestVerifiedMembersDoNotAliasTheVerifier(t *testing.T) {
 		if memberCount == 30 {
 			statement.Subject = nil
 		}
-		lookup := func(heights []uint64, found []common.Hash) error {
-			copy(found, roots[heights[0]:])
-			return nil
-		}
 		appendResult := func(results *[]claim.VerifiedMembers, verify func(claim.ProvenMembers, claim.BatchRootLookup) (claim.VerifiedMembers, error), proven claim.ProvenMembers) {
-			verified, err := verify(proven, lookup)
+			verified, err := verify(proven, newRootLookup(roots))
 			require.NoError(t, err)
 			*results = append(*results, verified)
 		}
