@@ -69,6 +69,33 @@ func TestBackupWinsRaiseTheConcurrencyOfQueuedRefutations(t *testing.T) {
 	})
 }
 
+func TestBackupRefutesExactlyTheUnannouncedFalseClaimsOfAMessage(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.registry.assignedCount = math.MaxInt
+		var announced, expected []uint64
+		for sequence := uint64(1); sequence <= 300; sequence++ {
+			switch {
+			case sequence%3 == 0:
+				f.sealClaim(statusOpen, 1)
+			case sequence%50 == 2:
+				f.sealClaim(statusOpen, 2)
+				expected = append(expected, sequence)
+			default:
+				f.sealClaim(bcrv1.ClaimStatus_CLAIM_STATUS_REFUTED, 2)
+				announced = append(announced, sequence)
+			}
+		}
+		f.startWatchers(1)
+		time.Sleep(100 * time.Millisecond)
+		f.registry.mutex.Lock()
+		f.registry.refuted = announced
+		f.registry.mutex.Unlock()
+		time.Sleep(time.Second)
+		require.ElementsMatch(f, expected, readLocked(f.registry, &f.registry.refuted)[len(announced):])
+		require.Equal(f, len(expected), readLocked(f.registry, &f.registry.claimReadCount))
+	})
+}
+
 func TestAssignedClaimIsCountedBeforeTheBacklog(t *testing.T) {
 	const backlogCount = 100
 	runWithFixture(t, func(f *fixture) {

@@ -11,7 +11,7 @@ import (
 // each of its claims has one omission, so that the announcement of a refutation ends all work on it. It then holds only its message,
 // because in a market crash a copy of each claim would cost a fifth of the backup's time.
 
-// newPackedWaits returns waits for the claims of a packed count at recordIndexes, which have a counted surplus of 1.
+// newPackedWaits returns waits for the claims of a packed count at recordIndexes, which have a counted surplus of 1 and no splitCount.
 func (s *sweeper) newPackedWaits(count *task, recordIndexes []int) (waits []*task) {
 	for indexes := range slices.Chunk(recordIndexes, maxClaimsPerWait) {
 		waiting := s.newTask(backupWait, nil, nil)

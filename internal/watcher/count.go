@@ -142,7 +142,7 @@ func (s *sweeper) findDisputes(ctx context.Context, batch *task, result *outcome
 	awaiting, comparisons := make([]sealedClaim, 0, awaitingCount), make([]*chainComparison, 0, awaitingCount)
 	for i := range results {
 		switch sealed, checked := &batch.claims[i], &results[i]; {
-		case checked.surplus == 1 && checked.isCounted && waitingIndexes != nil:
+		case checked.surplus == 1 && checked.isCounted && sealed.split == nil && waitingIndexes != nil:
 			waitingIndexes = append(waitingIndexes, i)
 		case checked.surplus > 0:
 			if sealed.surplus, sealed.isCounted = checked.surplus, checked.isCounted; sealed.needsEvidence() {
