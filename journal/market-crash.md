@@ -95,3 +95,39 @@ One run of c21225ae on a quiet machine of 32 cores without AVX-512, with the sam
 
 The first figure is all 80,266 refutations divided by 12 s. It includes claims that were sealed after those 12 s; 60% of the sealed rate is 5,570.
 The run used 27.9 cores. A claim took 1,102 µs in the replicas, 909 in the watchers, 439 in the gateways, 300 in the generator and 256 in the source.
+
+## Duplicates and bursts
+
+Counting each attempt by the role of its watcher showed who sends the duplicates. With one replica and 60 watchers on four saturated cores, 24,078 refutations took 37,658 proofs. The designated watchers sent 13,880 of them, and read
+another 19,062 claims that were already settled. So the guess above, that they send most duplicates, was right. I did not find out why the longer delay after losses had not helped; a designated watcher won 9% of its attempts even then.
+
+| Change | By itself |
+|---|---|
+| A watcher adds twice the mean time of its own attempts to its delay, up to 600 ms. Unlike the time until an announcement, that cannot include the delay itself. | For designated watchers, in that load: 1.01 proofs for each refutation in place of 1.56, and a median of 36 ms in place of 355, because the cores were no longer saturated (one run each; a later, longer one had 1.07 and 303 ms). For backups it was not measured alone. |
+| A backup's wait holds indexes into its message, not copies of the claims, and ends with the message that announces them | In the replay of a crash, 952, 1,055 and 1,059 ns a check in place of 1,103, 1,206 and 1,247 |
+| In a crash, a subscriber is assigned at most 256 claims at a time. One used to get all seals of a slow commit, and refutes only 256 at once. Those parts also end at the blocks of the replicas' assignment. | Not alone. With the backups' delay, assigned watchers lost 4 to 9% of their attempts in place of 15%, on two such machines of 32 cores. |
+| The source reads a block into reused memory at its first use | Dropped unmeasured: a block from another shard aliases its message, and the simulated chain would overwrite that. |
+
+`market-crash` on a quiet machine of 32 cores, without gateways: 16,700 claims a second, proven beforehand and offered open-loop for 12 s, with a retry timeout of 1 s and a window of 5 s. The runs alternated, and none had a violation.
+The later commit also has other changes to apply and to the verification of claims. The refuted rate is 60% of the rate sealed during the load.
+
+| | Refuted a second | Sealed a second | Sent for each refutation | Median; slowest, s | Clock, % |
+|---|---|---|---|---|---|
+| 82cd6bb5 | 4,140, 5,800, 5,590 | 6,892, 9,667, 9,317 | 1.73, 1.53, 1.55 | 0.4; 2.33, 1.75, 1.90 | 98, 99, 98 |
+| 84cbd1a0 | 6,760, 6,510, 5,990 | 11,268, 10,845, 9,986 | 1.18, 1.16, 1.25 | 0.4; 1.62, 1.89, 2.60 | 100, 100, 99 |
+| The same with every claim false, and 12,000 offered (one run) | 8,680 | 8,680 | 1.13 | 0.3; 1.29 | 100 |
+| The same with 2% false, and 26,000 offered (one run) | 500 | 25,042 | 2.20 | 0.1; 0.36 | 100 |
+
+**10,000 a second, 80% of the goodput, and in one run 2 s are missed on one machine.** The goodput is 60 to 67% of what was offered, all of which is sealed without a crash, and 40 to 45% of the last row.
+
+The limit is the machine's processors, and no single stage. The processes used 26 to 27 cores in every row, and the sweep's throttle refused the rest of the load once the watermarks were 1.1 s behind.
+
+| CPU time in µs for each sealed claim | Replicas | 300 watchers | Source | Generator | Sum |
+|---|---|---|---|---|---|
+| 2% false | 650 | 270 | 11 | 142 | 1,073 |
+| 60% false, the first run | 1,220 | 690 | 260 | 235 | 2,405 |
+| All false | 1,544 | 932 | 342 | 250 | 3,068 |
+
+So a refutation adds about 2 ms there, and the target would take 40 cores. That includes the claims that the throttle refused after their verification, a lookup in all 300 watchers that an empty claim does not need, and the fixed costs of
+a lower rate. On four cores with one replica, its own steps took 0.5 ms: 215 µs at the source, 90 in the watcher, and about 170 in the replica. At most 19 µs of those are on the apply thread, which would allow 10,000 a second beside
+their claims. It has still not run on separate machines, where `full-book` with a `false_share` of 0.6 is the test.

@@ -188,7 +188,7 @@ It does not require that claims are deferred at all.
 
 `watchers-faulty` and `watchers-stalled` ran once each on four busy cores, reduced to 30 watchers and 200 claims a second. Neither had a violation. With 28 faulty watchers, all 253 false claims were refuted, the slowest in 0.65 s.
 With all stalled, all 79 were refuted afterwards. They have not run at full size on this code.
-In `watchers-faulty` the replicas slowed claims down for lagging designated watchers, although the threshold is 0: 27,054 refusals and a median seal of 613 ms, against 10,389 and 31 ms at f61418b3. One run each does not show whether that is a regression.
+In `watchers-faulty` the replicas slowed claims down for lagging designated watchers, although the threshold is 0: 27,054 refusals and a median seal of 613 ms, against 10,389 and 31 ms at f61418b3. [It was no regression](sweep-backpressure.md#stopped-designated-watchers).
 
 ## Preloading
 
@@ -215,3 +215,6 @@ No run of the first row fell behind, because this disk reads that segment of 667
 **The target of 0.4 µs stays missed.** In the replay of 20 watchers a check takes 750 ns, of which the index's count is 68%. It has no large part: finding groups is 24%, ranks 19%, tags 7% and the owner filters 6%. All but the last
 are for the 30% of the claims that have members, which thus cost about 1.3 µs each, and by themselves the whole target. Only another segment format, or counts shared between watchers, would change that.
 The feed is small beside it: 2% of the replicas' time, and 5% of that of the gateways that relay it.
+
+On a quiet machine of 32 cores, 300 watchers then took 270 µs a claim at 25,000 claims a second of `standard`, and 387 µs at 8,750 a second in `end-to-end`, which is no gain there (one run each). Part of the difference is the cost of each message:
+at 400 claims a second they use 0.8 cores, with no part above 15% except the counts themselves. The preloading has not been measured on the full chain.
