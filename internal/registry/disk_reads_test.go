@@ -2,7 +2,9 @@ package registry_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 
@@ -76,6 +78,28 @@ func TestApplyReadsNoFileToSealRefuteAndFinalizeNewClaims(t *testing.T) {
 	require.NotEmpty(t, takePaths(), "the first claim loads its filter and the status counts")
 	sealAndSettle(1, coldWalletCount)
 	require.Empty(t, takePaths())
+}
+
+func TestStateIsTheSameWhenTheAddressesExceedTheCache(t *testing.T) {
+	t.Parallel()
+	source, random := newColdRegistry(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
+	for range 30 {
+		seals := make([]*registry.Seal, 60)
+		for i := range seals {
+			statement := source.NewClaim(0, 9)
+			statement.Account, statement.Subject = registrytest.DeriveWallet(random.IntN(coldWalletCount)), new(registrytest.DeriveWallet(random.IntN(2*coldWalletCount)))
+			seals[i] = source.BuildSeal(statement)
+		}
+		source.MustApply(source.EncodeSeals(seals...))
+		source.Tick(windowMs / 10)
+	}
+	replica := registrytest.New(t, useSmallCache, func(config *registry.Config) { config.Genesis = source.Config.Genesis })
+	for entries := range slices.Chunk(source.Log, 7) {
+		if replica.ReplayEntries(entries); len(source.Log)-int(entries[0].Index) < 60 && random.IntN(3) == 0 {
+			replica.Restart(func() {})
+		}
+	}
+	require.Equal(t, hashState(t, source), hashState(t, replica))
 }
 
 func TestWalletWithoutEventsOrLossesIsReadWithoutPebble(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/recentclaims"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/internal/registry/sealcodec"
 	"github.com/wuyan-lending/bcr/internal/registry/walletversions"
 )
 
@@ -26,6 +28,35 @@ func (t *transaction) prefetchSeals(seals []decodedSeal) {
 		}
 	}
 	t.addresses.PrefetchRows(queue, addresses)
+}
+
+// loadSealRows reads the rows of a batch that are not in memory. decoder is a copy of that of the batch.
+func (t *transaction) loadSealRows(decoder sealcodec.Decoder, sealCount int) error {
+	if t.writes == nil || !t.addresses.HasOutgrownCache() {
+		return nil
+	}
+	var record registrypb.Claim
+	addresses := make([]common.Address, 0, 2*sealCount)
+	for range sealCount {
+		decoder.DecodeSeal(&record) // The address of a malformed seal only wastes a read.
+		addresses = append(addresses, getAccount(&record))
+		if subject := getSubject(&record); subject != nil && *subject != getAccount(&record) {
+			addresses = append(addresses, *subject)
+		}
+	}
+	return t.loadedRows.LoadRows(t.addresses, addresses)
+}
+
+// loadSettlementRows is loadSealRows for the finalization of claims.
+func (t *transaction) loadSettlementRows(claims []recentclaims.Terms) error {
+	if !t.addresses.HasOutgrownCache() {
+		return nil
+	}
+	accounts := make([]common.Address, len(claims))
+	for i := range claims {
+		accounts[i] = claims[i].Account
+	}
+	return t.loadedRows.LoadRows(t.addresses, accounts)
 }
 
 // prefetchSettlements is prefetchSeals for the finalization of claims.

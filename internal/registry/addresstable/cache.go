@@ -91,6 +91,8 @@ type cache struct {
 	rowCount, maxSlotCount int
 	// uncached has maxSlotCount bits, which are selected by hash and never cleared. A larger cache shares them with its predecessor.
 	uncached []atomic.Uint32
+	// isCrowded is set once so many slots are in use that evictions are common.
+	isCrowded atomic.Bool
 }
 
 // newCache returns an empty cache that need not grow for expectedRowCount rows.
@@ -109,6 +111,12 @@ func allocateSlots(minCount, maxCount int) []cacheSlot {
 }
 
 func isOverloaded(rowCount, slotCount int) bool { return rowCount > slotCount/8*5 }
+
+func (c *cache) checkCrowding() {
+	if c.rowCount > c.maxSlotCount/4*3 {
+		c.isCrowded.Store(true)
+	}
+}
 
 func (c *cache) getSlot(index uint64) *cacheSlot { return &c.slots[index&uint64(len(c.slots)-1)] }
 
@@ -160,6 +168,7 @@ func (c *cache) putRows(queue *prefetch.Queue, changes []*change, ordinal uint32
 	for _, next := range changes {
 		c.insertRow(next.address, next.row, ordinal)
 	}
+	c.checkCrowding()
 	return c
 }
 

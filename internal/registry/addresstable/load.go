@@ -33,6 +33,7 @@ func loadCache(config Config) (*cache, error) {
 			loaded.uncached[i].Store(math.MaxUint32)
 		}
 	}
+	loaded.checkCrowding()
 	return loaded, err
 }
 

@@ -35,16 +35,24 @@ type Version struct {
 
 func (v *Version) getNewestDelta() *delta { return v.deltas[len(v.deltas)-1] }
 
-// GetRow returns the row of address, which is zero if there is none.
-func (v *Version) GetRow(base ValueFinder, address common.Address) (Row, error) {
+// findRow is GetRow without the base. Without isKnown, only that can tell.
+func (v *Version) findRow(address common.Address) (_ Row, isKnown bool) {
 	hash, changeCount := hashAddress(address), v.changeCount
 	for _, next := range slices.Backward(v.deltas) {
 		if found := next.findChange(hash, address, changeCount); found != nil {
-			return found.row, nil
+			return found.row, true
 		}
 		changeCount = maxDeltaCapacity
 	}
-	if row, isKnown := v.cache.findRow(hash, address, v.deltas[0].ordinal); isKnown {
+	return v.cache.findRow(hash, address, v.deltas[0].ordinal)
+}
+
+// HasOutgrownCache reports whether a noticeable share of the lookups needs the base.
+func (v *Version) HasOutgrownCache() bool { return v.cache.isCrowded.Load() }
+
+// GetRow returns the row of address, which is zero if there is none.
+func (v *Version) GetRow(base ValueFinder, address common.Address) (Row, error) {
+	if row, isKnown := v.findRow(address); isKnown {
 		return row, nil
 	}
 	value, err := base.FindValue(makeBaseKey(nil, address))

@@ -8,7 +8,7 @@ import (
 
 // IteratorPool keeps a few idle iterators of one Source, because opening one costs more than a seek that Bloom filters answer. They do not
 // see later writes. It is safe for concurrent use. Its owner calls Close after the last read.
-type IteratorPool [4]atomic.Pointer[pebble.Iterator]
+type IteratorPool [8]atomic.Pointer[pebble.Iterator]
 
 // Close closes the idle iterators.
 func (p *IteratorPool) Close() {
