@@ -86,8 +86,8 @@ func (c *Client) SubmitClaim(ctx context.Context, request *bcrv1.SubmitClaimRequ
 	gatewayCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	response, gatewayErr := gateways.client.SubmitClaim(context.WithValue(gatewayCtx, gatewayCallKey{}, &gatewayCall{cancel: cancel}), request)
-	if ctx.Err() != nil {
-		return response, gatewayErr
+	if gatewayErr != nil && ctx.Err() != nil {
+		return nil, gatewayErr
 	}
 	reason := apierror.ReasonOf(gatewayErr)
 	// FailedPrecondition can be the refusal of a proxy in front of the gateways.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -65,6 +66,35 @@ func TestClaimReachesTheReplicasOnlyIfEveryGatewayFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSuccessEndsTheBypassOfTheGatewaysAlthoughItsContextHasEnded(t *testing.T) {
+	runOnSimulatedNetwork(t, func(t *testing.T, network *simulatedNetwork) {
+		gateway, replica := &claimCounter{failure: newError(apierror.Unavailable)}, new(claimCounter)
+		var cancel context.CancelFunc
+		cancelAfterSuccess := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+			return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+				response, err := next(ctx, request)
+				if _, isClaim := request.Any().(*bcrv1.SubmitClaimRequest); isClaim && err == nil {
+					cancel()
+				}
+				return response, err
+			}
+		})
+		registry := network.newClient(t, client.Config{
+			ReplicaURLs: []string{network.startServer(t, replica.newHandler())}, GatewayURLs: []string{network.startServer(t, gateway.newHandler())},
+			Interceptors: []connect.Interceptor{cancelAfterSuccess},
+		})
+		for range 5 {
+			var ctx context.Context
+			ctx, cancel = context.WithCancel(t.Context())
+			_, err := registry.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{})
+			cancel()
+			require.NoError(t, err)
+			gateway.failure = nil
+		}
+		require.EqualValues(t, 1, replica.claimCount.Load())
+	})
 }
 
 func TestClaimReachesTheReplicasIfAProxyRefusesItForTheGateway(t *testing.T) {
