@@ -70,3 +70,19 @@ The longest write gap in the simulation, in s, after the leader of five loses po
 | Does a replica of the last release lack the run's id? | It does, but it never connects. Five replicas of a05afb7 with 300 claims were stopped and upgraded, one with an empty disk and one late. They took 100 more claims and a kill of each, and the audit found no violation. |
 
 Before the interval, 380 new seeds of each `TestRandomFaults` test and variant passed, and 40 of the packs'.
+
+## Several crash loops
+
+A second review, also by a model, agreed that an ignored probe is as safe as a lost one. But each replica had an interval of its own, so three loops took turns, and each admitted run raised the term.
+With seven voters in zones 80 ms apart, three of them restarting every 500 ms, and a pause of the leader, the four healthy ones then could not finish a campaign.
+
+The loops now share the interval. A run that follows a short one is ignored until the last admitted run of any replica, or the run itself, is four election timeouts old. So a restart still waits at most that long.
+
+| Longest write gap of 60 seeds, s | Median | The three longest |
+|---|---|---|
+| An interval for each replica | 1.3 | 7.8, and twice the measurement's end at 20 |
+| One interval | 1.3 | 2.7, 3.0, 6.3 |
+
+With five seeds each, the longest gap of one to three loops among three, five or seven voters, with periods of 0.1 to 1.7 s, is now 3.5 s. A handover beside one loop takes up to 0.4 s in one zone, and no time without it.
+
+**Test.** `TestCrashLoopsOfAMinorityDoNotPreventAnElection`.

@@ -9,7 +9,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
-// minRunElectionTimeouts is the least interval between two runs of one replica that a replica without a leader answers.
+// minRunElectionTimeouts is the length below which a run is short, and the time that an election gets between the runs of crash loops.
 const minRunElectionTimeouts = 4
 
 // candidates withholds this replica's vote from every campaign that began before the last start of any replica that it knows of.
@@ -23,33 +23,40 @@ const minRunElectionTimeouts = 4
 type candidates struct {
 	core *Core
 
-	// runs holds the run of each replica's last answered probe.
+	// runs holds the run of each replica's last probe.
 	runs map[uint64]peerRun
 	// roundID identifies the requests since the last start, and terms holds their answers.
-	roundID       uint64
-	terms         map[uint64]uint64
-	nextRequestAt time.Duration
+	roundID        uint64
+	roundStartedAt time.Duration
+	terms          map[uint64]uint64
+	nextRequestAt  time.Duration
 }
 
 type peerRun struct {
 	id           uint64
 	firstProbeAt time.Duration
+	// followsShortRun reports that the replica may be in a crash loop.
+	followsShortRun, isAdmitted bool
 }
 
-// admitProbe reports whether the replica may answer a probe of runID. Each new run fails the campaigns in progress, so a crash loop
-// would prevent every election. A replica that ignores the probe is no witness of that run, and can still vote.
+// admitProbe reports whether the replica may answer a probe of runID. Each new run fails the campaigns in progress, so crash loops
+// would prevent every election. They share one interval, because several would otherwise take turns. A replica that ignores the probe is
+// no witness of that run, and can still vote.
 func (c *candidates) admitProbe(from, runID uint64) bool {
-	previous, now := c.runs[from], c.core.environment.Now()
-	if runID == 0 || runID == previous.id {
+	run, now, interval := c.runs[from], c.core.environment.Now(), minRunElectionTimeouts*c.core.config.ElectionTimeout
+	if runID == 0 || runID == run.id && run.isAdmitted {
 		return true
 	}
-	isElecting := c.core.node != nil && c.core.election.leaderID == raft.None
-	if isElecting && previous.id != 0 && now-previous.firstProbeAt < minRunElectionTimeouts*c.core.config.ElectionTimeout {
-		return false
+	if runID != run.id {
+		run = peerRun{id: runID, firstProbeAt: now, followsShortRun: run.id != 0 && now-run.firstProbeAt < interval}
 	}
-	c.runs[from], c.roundID, c.terms, c.nextRequestAt = peerRun{runID, now}, c.core.createID(), map[uint64]uint64{}, 0
-	c.requestTerms(now)
-	return true
+	isElecting := c.core.node != nil && c.core.election.leaderID == raft.None
+	run.isAdmitted = !isElecting || !run.followsShortRun || now-min(c.roundStartedAt, run.firstProbeAt) >= interval
+	if c.runs[from] = run; run.isAdmitted {
+		c.roundID, c.roundStartedAt, c.terms, c.nextRequestAt = c.core.createID(), now, map[uint64]uint64{}, 0
+		c.requestTerms(now)
+	}
+	return run.isAdmitted
 }
 
 // requestTerms prepares for a handover, which has no pre-vote.
