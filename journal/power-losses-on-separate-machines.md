@@ -7,3 +7,51 @@ covers what passes through the product's file interface, and keeps the order of 
 One machine cannot answer that, because its processes share a page cache that a kill does not drop.
 
 A replica repairs a damaged state from its peers, which would hide a missing fsync from the clients. So the logs must also show no repair after a power loss.
+
+## Method
+
+A model that wrote none of the product ran [run-fault-host](../scripts/run-fault-host) on three clusters of seven virtual machines: five replicas and a source of 3 cores each, and a generator of 6.
+The replicas' machines also ran the watchers, the keepers and a gateway, so those failed with them. A power loss kills a machine's processes and drops the unsynced writes of its ext4 file system.
+A file of 100 kB that was written just before one came back empty.
+
+The harness recorded every request and response, and checked them against P1 to P6. `bcr audit` then read every body and compared the five state hashes, and the archive was restored.
+At the real sizes, minutes of load reach few snapshots and no eviction, so four runs used the build of [build-small-limits](../scripts/build-small-limits).
+
+| Series | Load | Power losses of all five | Other faults |
+|---|---|---|---|
+| 1 | 330 s | 8 | Power losses of a follower, of the leader, of two, of a third during the suspension, and of the source. Others within 0.3 s of the start of a snapshot or the end of a recovery, also with an empty disk. Three during or at the end of a partition. |
+| 2 | 270 s | 8 | All five lose power while two are down, and one returns empty. All five and the source lose power during a partition. In one cluster, a machine is destroyed while the others recover, and is replaced. |
+| 3 | 130 s | 5 | As in 2, without the replacement. After the load, the archive's machine loses power, and the audit and the restore are repeated. |
+
+## Results
+
+The code was 19e0785c, with the [shared interval of crash loops](bug-second-lost-disk-undoes-a-recovery.md#several-crash-loops). Each run was made once.
+
+| Series | Limits | Archive | Workload | Sealed claims | Restarts of a replica | Snapshots begun | Conditions | Longest write gap, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Real | No | `running-cluster` | 181,410 | 57 | 2 | 12,789,194 | 4.1 |
+| 1 | Small | No | The same | 122,365 | 58 | 11 | 8,902,776 | 3.2 |
+| 1 | Small | SeaweedFS | The same | 122,625 | 58 | 10 | 8,920,999 | 3.1 |
+| 2 | Real | SeaweedFS | `running-large-claims` | 150,781 | 43 | 0 | 3,826,635 | 2.5 |
+| 2 | Real | No | The same | 150,781 | 44 | 1 | 3,780,993 | 2.8 |
+| 2 | Small | SeaweedFS | `running-cluster` | 100,276 | 43 | 4 | 7,330,518 | 2.2 |
+| 3 | Real | SeaweedFS | `running-large-claims` | 72,690 | 27 | 0 | 2,055,697 | 2.8 |
+| 3 | Real | No | The same | 72,677 | 27 | 0 | 2,054,976 | 2.7 |
+| 3 | Small | SeaweedFS | `running-cluster` | 48,393 | 27 | 5 | 3,525,496 | 2.4 |
+
+No run had a violation or a false final claim. Every audit passed with five equal hashes, and every restore had at least the audited number of claims. No daemon exited by itself, and no replica logged a damaged file.
+The source discarded unsynced tails of its index, and rebuilt them. With the small retained log, the archived log had gaps that later checkpoints ended.
+
+## Finding
+
+**The harness never returned to the gateways.** The gateways' counters were nearly 0 after series 2, and the record showed why: once both had failed, they got one claim a second, although those succeeded.
+The client ended its bypass after a successful probe only if the call's context was still live, and the harness ends that at the last attempt. So in series 1 and 2, and in every earlier `bcr-harness run` in which all gateways
+failed together, later claims went to the replicas, and few packs went straight to the archive. No check noticed, because the answers were right.
+
+A success now ends the bypass in any case (`TestSuccessEndsTheBypassOfTheGatewaysAlthoughItsContextHasEnded`). Series 3 has that change: after its last restart, one gateway sent 240 MB to the archive and 19 MB to the replicas.
+
+## Not checked
+
+- A torn block. These power losses keep whole blocks of 4 KiB, and any fsync saves all earlier creations and renames, so a missing fsync of a directory can go unseen. The harness simulates torn writes.
+- A power loss of the archive under load. The first audit after one, in series 2, was ended at 63% by a timeout of 200 s, without a result.
+- Over 600 claims a second, a membership change, old disks, source shards and several chains.
