@@ -1,6 +1,9 @@
 package quorummodel
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // listRestarts yields a restart with each disk that the trust model allows: one old disk, or a minority of empty ones, at a time.
 // An old disk may hold any log that is no newer than the present one.
@@ -17,6 +20,9 @@ func (m *model) listRestarts(s *state, id uint8, yield yieldFunc) {
 		next.repeatFences(id)
 		next.recoveries[s.recoveryCount].disk = disk
 		next.recoveryCount++
+		if disk != diskEmpty {
+			next.answerEarlierProbes(id)
+		}
 		m.probeWitnesses(&next, id, func(probed state) { yield(probed, step{id, description, last}) })
 	}
 	var diskCounts [diskEmpty + 1]uint8
@@ -58,12 +64,18 @@ func (s *state) selectWitnesses(id uint8) set {
 }
 
 // probeWitnesses takes all replies to the first probe at the moment of the restart, when the terms are lowest. For each highest term, every
-// witness up to that term replies, because more witnesses only make the later steps easier.
+// witness up to that term replies, because more witnesses only make the later steps easier. Another restart can lower a term, or
+// add a witness, which then replies in answerEarlierProbes. So while that is possible, the replies may be too few, and all of lower terms.
 func (m *model) probeWitnesses(s *state, id uint8, visit func(state)) {
 	number := s.replicas[id].recoveries.getFirst()
-	for term := uint8(1); s.selectReplicas(func(r *replica) bool { return r.maxTerm >= term }) != 0; term++ {
+	awaitsReply := s.recoveryCount < m.restartCount || s.selectWitnesses(id).count() < int(s.replicaCount)-1
+	hasTerm := func(term uint8) bool {
+		return s.selectReplicas(func(r *replica) bool { return r.maxTerm >= term }) != 0 ||
+			slices.ContainsFunc(s.recoveries[:], func(r recovery) bool { return r.phase == phaseFencing && r.term+1 >= term })
+	}
+	for term := uint8(1); hasTerm(term); term++ {
 		probed := s.selectWitnesses(id) & s.selectReplicas(func(r *replica) bool { return r.term <= term })
-		if probed&s.selectReplicas(func(r *replica) bool { return r.term == term }) == 0 || probed.count() < int(s.replicaCount/2) {
+		if !awaitsReply && (probed&s.selectReplicas(func(r *replica) bool { return r.term == term }) == 0 || probed.count() < int(s.replicaCount/2)) {
 			continue
 		}
 		next := *s
@@ -76,8 +88,20 @@ func (m *model) probeWitnesses(s *state, id uint8, visit func(state)) {
 		visit(next)
 		for leaderID := range s.replicaCount {
 			if probed.contains(leaderID) && s.leadsTerm(leaderID, term) {
-				m.skipFence(next, id, leaderID, probed, visit)
+				m.skipFence(next, id, leaderID, probed, awaitsReply, visit)
 			}
+		}
+	}
+}
+
+// answerEarlierProbes adds witnessID, which has restarted or recovered, to the first probe of each other recovery whose term it does not exceed.
+// That recovery may already have sent its fence, which only adds histories.
+func (s *state) answerEarlierProbes(witnessID uint8) {
+	witness := &s.replicas[witnessID]
+	for number, r := range s.recoveries {
+		if r.phase != phaseDone && !witness.recoveries.contains(uint8(number)) && witness.term <= r.term {
+			witness.probedBy.add(uint8(number))
+			witness.excludedBy &^= 1 << number
 		}
 	}
 }
@@ -87,14 +111,14 @@ func (s *state) leadsTerm(id, term uint8) bool {
 }
 
 // skipFence joins the term of leaderID if all of its voters are in probed. Otherwise it begins to exclude the rest.
-func (m *model) skipFence(s state, id, leaderID uint8, probed set, visit func(state)) {
+func (m *model) skipFence(s state, id, leaderID uint8, probed set, awaitsReply bool, visit func(state)) {
 	number, leader := s.replicas[id].recoveries.getFirst(), &s.replicas[leaderID]
 	leaderLog := s.campaigns[leader.campaigns.getFirst()].log
 	silent := m.listVoters(&s, leaderLog) &^ probed &^ (1 << id)
-	switch {
-	case !m.isCovered(&s, leaderLog, probed):
+	switch isCovered := m.isCovered(&s, leaderLog, probed); {
+	case !isCovered && !awaitsReply:
 		return
-	case silent == 0 || m.bug == bugNoExclusion:
+	case isCovered && (silent == 0 || m.bug == bugNoExclusion):
 		s.replicas[id].promises = leader.promises
 		s.finishRecovery(id, leaderLog.last, leader.term)
 	default:
@@ -174,6 +198,7 @@ func (s *state) finishRecovery(id, floor, term uint8) {
 		s.replicas[other].probedBy &^= 1 << number
 		s.replicas[other].fencedBy &^= 1 << number
 	}
+	s.answerEarlierProbes(id)
 }
 
 const recoveredDescription = "recovers, with a witness count of"

@@ -73,16 +73,46 @@ func findViolation(previous, s *state) string {
 	return ""
 }
 
-// canViolate is false once no further election is possible, and only the leader of the highest term can still commit.
+// canViolate is false once no campaign can start, and no running one conflicts with another. A running campaign conflicts with each of
+// its own or a later term, unless it has a lower term, can append nothing and has only entries that the other has too.
 func (m *model) canViolate(s *state) bool {
-	running := s.selectReplicas(func(r *replica) bool { return r.campaigns != 0 })
-	for ; running != 0; running &= running - 1 {
-		id := running.getFirst()
-		if !s.isLeader(id) || slices.ContainsFunc(s.campaigns[:], func(c campaign) bool { return c.isElected && c.term > s.replicas[id].term }) {
+	if s.campaignCount < m.campaignCount {
+		return true
+	}
+	for _, r := range s.replicas[:s.replicaCount] {
+		if r.campaigns == 0 {
+			continue
+		}
+		number := r.campaigns.getFirst()
+		own := &s.campaigns[number]
+		if !m.canLead(s, number) {
+			continue
+		}
+		if !own.isElected && !s.containsEntry(own.last, s.committed) {
 			return true
 		}
+		for otherNumber, other := range s.campaigns {
+			if uint8(otherNumber) != number && other.term >= own.term && m.canLead(s, uint8(otherNumber)) &&
+				(other.term == own.term || s.entryCount < m.entryCount || !s.containsEntry(other.last, own.last)) {
+				return true
+			}
+		}
 	}
-	return s.campaignCount < m.campaignCount
+	return false
+}
+
+// canLead is false for a candidate that more voters must refuse than the remaining restarts can change.
+func (m *model) canLead(s *state, number uint8) bool {
+	c := &s.campaigns[number]
+	possible := s.selectReplicas(func(r *replica) bool {
+		keepsNewerLog := s.compareEntries(c.last, r.last) < 0
+		for otherNumber, other := range s.campaigns {
+			keepsNewerLog = keepsNewerLog && (uint8(otherNumber) == number || other.term == 0 || s.containsEntry(other.last, r.last))
+		}
+		return r.votes.contains(number) || !keepsNewerLog && (r.term < c.term || r.term == c.term && !r.hasVoted)
+	})
+	voters := s.getVoters(c.configuration)
+	return c.isElected || 2*((possible&voters).count()+int(m.restartCount-s.recoveryCount)) > voters.count()
 }
 
 // history is a linked list of steps, newest first.
