@@ -133,13 +133,13 @@ func (f *historyFlags) printCombinedSummaries(command *cobra.Command, chains []g
 		if err != nil {
 			return err
 		}
-		return f.printSummary(command, counted, f.nameOrPath)
+		return f.printSummary(command, counted, f.describePolicy(chains))
 	}
 	summaries, err := combined.GetSummaries(command.Context(), []string{f.wallet})
 	if err != nil {
 		return err
 	}
-	return f.printSummary(command, summaries[0], f.nameOrPath)
+	return f.printSummary(command, summaries[0], f.describePolicy(chains))
 }
 
 // writeSummaries writes the rows of entries to --output, and then the number of each result.
@@ -179,8 +179,9 @@ func (f *boundFlags) printCertifiedSummary(
 	if err != nil {
 		return explainPolicyMismatch(file, err)
 	}
+	var lookbacksMs []uint64
 	for i, part := range counted.GetParts() {
-		part.Chain = chains[i].Name
+		part.Chain, lookbacksMs = chains[i].Name, append(lookbacksMs, file.Parts[i].Policy.LookbackMs)
 	}
-	return f.printSummary(command, summary.CombineParts(counted.GetParts()...), policyName+display.FormatLookbackSuffix(file.Parts[0].Policy.LookbackMs))
+	return f.printSummary(command, summary.CombineParts(counted.GetParts()...), policyName+display.FormatLookbackSuffix(lookbacksMs...))
 }

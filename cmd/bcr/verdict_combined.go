@@ -51,6 +51,17 @@ func (f *requirementFlags) loadCombinedChains(command *cobra.Command, connection
 	return []genesis.Chain{{Name: chains[0].Name, RegistryURLs: connection.registryURLs, Genesis: chains[0].Genesis}}, nil
 }
 
+// describePolicy returns the name and the lookback of the policy on chains, which are a result of loadCombinedChains.
+func (f *requirementFlags) describePolicy(chains []genesis.Chain) string {
+	var lookbacksMs []uint64
+	for _, chain := range chains {
+		// loadCombinedChains has resolved it without an error.
+		resolved, _ := f.required.Resolve(chain.Genesis.RegistryID, policy.Catalog{Chain: policy.Chain(chain.Genesis.Source.ChainID)})
+		lookbacksMs = append(lookbacksMs, resolved.ToCertified().LookbackMs)
+	}
+	return f.nameOrPath + display.FormatLookbackSuffix(lookbacksMs...)
+}
+
 func (f *verdictFlags) printCombinedVerdicts(command *cobra.Command, chains []genesis.Chain) error {
 	combined, err := client.NewCombined(chains, f.required, client.Config{})
 	if err != nil {
@@ -102,7 +113,7 @@ func (f *verdictFlags) printCombinedVerdict(command *cobra.Command, combined *cl
 		})
 	}
 	reads.Wait()
-	text := display.FormatCombinedVerdict(verdict, f.nameOrPath, eventTimestamps)
+	text := display.FormatCombinedVerdict(verdict, f.describePolicy(combined.ListChains()), eventTimestamps)
 	if err := printResult(command, &bcrv1.GetCombinedVerdictResponse{Verdict: verdict}, text); err != nil {
 		return err
 	}

@@ -83,6 +83,12 @@ async function writeBook(extension, flags) {
   assert.equal(stderr, `${(wallets.length / 100) * 99} CLEAN, ${wallets.length / 100} EVENTS_FOUND\n`);
 }
 
+async function writeHistories() {
+  const flags = ["--genesis", chainsPath, "--wallets", bookPath, "--at-most=0", "--force", "--output", `${bookPath}.csv`];
+  const { stderr } = await promisify(execFile)(bcrPath, ["history", ...flags]).catch((failure) => failure);
+  assert.equal(stderr, `${(wallets.length / 100) * 99} MET, ${wallets.length / 100} NOT_MET, 0 UNKNOWN, 0 INVALID\n`);
+}
+
 function checkKinds(verdicts, clean = VerdictKind.CLEAN, eventsFound = VerdictKind.EVENTS_FOUND) {
   assert.ok(verdicts.every(({ kind }, index) => kind === (isLiquidated(index) ? eventsFound : clean)));
 }
@@ -166,6 +172,7 @@ async function compareBook() {
   await compareReads("CLI, book, CSV", (chain) => writeBook("csv", chain ? pinChain(chain) : []));
   await compareReads("CLI, book, JSON Lines", (chain) => writeBook("jsonl", chain ? pinChain(chain) : []));
   await compareReads("CLI, book, CSV against --chain", (chain) => writeBook("csv", selectChain(chain)));
+  await compareReads("CLI, history against verdict", (isVerdict) => (isVerdict ? writeBook("csv", []) : writeHistories()));
   const postBook = (servers) => (chain) =>
     chain
       ? postBatches([chain], "RegistryService/BatchGetVerdicts", { policy, outline: true })

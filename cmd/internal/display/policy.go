@@ -3,6 +3,7 @@ package display
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -86,12 +87,16 @@ func formatLookback(lookbackMs uint64) string {
 	return formatMilliseconds(lookbackMs)
 }
 
-// FormatLookbackSuffix returns what follows a policy's name if it has a lookback.
-func FormatLookbackSuffix(lookbackMs uint64) string {
-	if lookbackMs == 0 {
+// FormatLookbackSuffix returns the text that follows the name of a policy with the given lookback on each of its chains.
+func FormatLookbackSuffix(lookbacksMs ...uint64) string {
+	switch lookbackMs := slices.Max(lookbacksMs); lookbackMs {
+	case 0:
 		return ""
+	case slices.Min(lookbacksMs):
+		return ", with a lookback of " + formatLookback(lookbackMs)
+	default:
+		return ", with a lookback that depends on the chain"
 	}
-	return ", with a lookback of " + formatLookback(lookbackMs)
 }
 
 // FormatPolicyCheck lists the events of each term, and then the unlisted contracts.

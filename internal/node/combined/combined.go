@@ -89,7 +89,7 @@ func (s *Service) replaceFile(next *chainsFile) {
 
 func (s *Service) loadFile() (*chainsFile, error) {
 	if s.chainsPath == "" {
-		return nil, apierror.New(apierror.FailedPrecondition, "this replica serves one chain: it was started without --chains")
+		return nil, apierror.New(apierror.FailedPrecondition, "this replica serves one chain: it was started without --chains. After bcr init chain, restart it")
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
