@@ -45,7 +45,7 @@ On two chains, the first verdicts of 10,000 wallets arrive within 53 to 63 ms.
 
 ## Time against the slowest chain
 
-The target is 1.2. `test/web/combined.benchmark.js` alternates both calls; the Go rows are from a throwaway program of the same shape. Each chain has one replica and a series from height 0.
+The target is 1.2. `test/web/combined.benchmark.js` alternates both calls; the first Go rows are from a throwaway program of the same shape. Each chain has one replica and a series from height 0.
 The machine was shared, with a load of 60 to 150 on 32 cores. Medians, with the range of the combined runs for books (three runs, 2M wallets).
 
 | | Two chains, a core each, and one for the lender | Four chains and the lender on 3 cores |
@@ -94,8 +94,55 @@ The benchmark again, with 1M wallets:
 | HTTP, outlines on both sides | 3.2 (2.6 to 3.4) / 2.6 = **1.23** | 3.1 (2.9 to 3.9) / 1.8 = **1.69** |
 | TypeScript, `getOutlines` against `getVerdicts` | 5.1 (3.3 to 5.6) / 14.0 = 0.36 | 6.7 (4.6 to 9.1) / 10.7 = 0.63 |
 
+### The same fields, and cores for each chain
+
+Those runs had fewer cores than chains, and three flaws. The delay proxy ran on the TypeScript lender's thread. The hooks of Node's test runner slowed every promise. And the CLI and TypeScript got more fields of one chain than of four.
+The benchmark now has a Go lender, compares with a combined verdict that requires one chain, liquidates every hundredth wallet, and checks each answer.
+
+| Change | Cost that it removes | Gain by itself |
+|---|---|---|
+| Go combines outlines by their indexes, and reads one chain on the caller's goroutine | For each wallet and chain a pointer and a check of the chain id, and for each wallet a lookup of a 128-byte key | None that shows: 605 to 867 ms for 2M wallets before, 588 to 615 after. The replicas set the pace. |
+| TypeScript packs the wallets once, and overlaps up to four batches of up to 10,000 | Text encoded for each chain, a regular expression for each wallet, and an idle thread during each batch | 8.7 to 9.0 s before, 1.6 to 2.4 s after |
+| TypeScript sends the filter encoded | Its clauses as text, in each request | One wallet: 3.5 to 5.3 ms before, 2.5 to 3.2 after |
+| The CLI encodes the parts' CSV cells once for each outline | 16 cells of each row | User time for 1M wallets: 1.8 to 2.5 s before, 1.4 to 2.2 after. That is within the noise, so it was not kept (8215736b). |
+| 10,000 wallets in an HTTP request | Four fifths of the forwarded requests | Not built. A request would reserve 40 MB of a budget of 256 MiB. |
+
+TypeScript's batches grow only while they take under 250 ms, because on a slow link they would time out together. A batch with a checksummed address stays text, since the replicas must verify that checksum, so such a book gains less.
+
+Four chains of one replica with 4 cores each, and a lender with 16, on an otherwise idle virtual machine of 32 cores (AMD EPYC). Three runs, alternated with the code before these changes. In two of the six, the cores together waited 60 and 75 s for their host.
+Times are the range of the runs' medians, in ms. A book has 2M wallets, and the CLI's has one sample in each run, which includes an fsync of its output.
+
+| | Combined | Slowest chain | Ratio in each run | Before |
+|---|---|---|---|---|
+| One wallet, 20 ms away: CLI | 89 to 92 | 90 to 95 | 1.00, 0.98, 0.97 | |
+| HTTP | 23.3 to 23.5 | 22.3 to 22.6 | 1.04, 1.04, 1.05 | |
+| Go | 22.1 | 21.5 to 21.7 | 1.02, 1.02, 1.02 | |
+| TypeScript | 24.8 to 25.7 | 22.7 to 23.0 | 1.09, 1.11, 1.12 | 1.12 to 1.14 |
+| One wallet, loopback: CLI | 44 to 52 | 46 to 51 | 0.97, 1.02, 1.10 | |
+| HTTP | 1.8 to 2.2 | 1.0 to 1.1 | **1.85, 1.99, 1.89** | |
+| Go | 1.7 to 1.8 | 0.5 to 0.6 | **3.49, 2.91, 2.76** | 1.70 to 2.83 |
+| TypeScript | 2.5 to 3.2 | 1.0 to 1.3 | **2.40, 2.64, 2.55** | 2.03 to 2.27 |
+| Book: CLI, CSV | 2,974 to 3,546 | 2,445 to 4,472 | **1.45**, 0.70, 0.72 | |
+| The same against `--chain`, which has more fields | 2,622 to 4,957 | 3,587 to 4,865 | 0.54, 1.18, 1.06 | |
+| CLI, JSON Lines | 5,338 to 9,385 | 4,957 to 5,109 | **1.85**, 1.08, 1.08 | |
+| HTTP, spread over the chains' replicas | 1,397 to 1,462 | 1,234 to 1,358 | 1.03, 1.15, 1.15 | |
+| HTTP, all through one replica | 1,638 to 1,794 | 1,224 to 1,297 | **1.45, 1.32, 1.38** | 1.34 to 1.39 |
+| Go, outlines | 588 to 615 | 507 to 591 | 1.04, 1.16, 1.13 | 1.16 to 1.46 |
+| Go, whole verdicts | 2,153 to 2,392 | 1,585 to 1,928 | **1.36, 1.24, 1.27** | |
+| TypeScript, outlines | 1,555 to 2,369 | 819 to 1,075 | **1.90, 2.16, 2.20** | 1.58 to 1.71, at 5,228 to 5,689 for one chain |
+
+I expected Go's loopback row to show the cost of goroutines. But its times had two modes, 1.1 ms apart. A replica confirms linearizable reads once a millisecond, and only the combined call followed a read of one of its own replicas that closely.
+So that row, and perhaps those of HTTP and TypeScript, charge the combined call a wait that a lender's isolated call does not have. The benchmark now pauses for 2 ms before each read. That version ran only on a machine at a load of 50 to 90, with three chains on a core each:
+
+| One wallet, loopback, ms | Combined | Slowest chain | Ratio in each run |
+|---|---|---|---|
+| HTTP | 4.2 to 4.8 | 2.4 to 3.0 | **1.70, 1.80, 1.60** |
+| Go | 1.3 to 1.6 | 1.1 to 1.4 | **1.28, 1.24**, 1.17 |
+| TypeScript | 3.9 to 5.0 | 2.4 to 3.1 | **1.65, 1.59, 1.60** |
+
 What stands in the way:
 
-- Each replica needs 0.5 µs for a wallet, so chains that share saturated cores add up.
-- The replica that serves an HTTP call also decodes and forwards every batch, on its own chain's core.
-- One wallet costs the caller 0.3 to 1.7 ms for each further chain, on one thread in TypeScript. Sending the filter encoded and without descriptions gave 7.9 instead of 8.5 ms, and was not kept.
+- On loopback, an HTTP call is two round trips in place of one, and TypeScript builds each chain's request on one thread. Either adds 1 to 2 ms, which is below a fifth of any round trip over 10 ms.
+- TypeScript writes 40 MB to each chain's socket from that thread. In a profile, `writev` was the largest part that grows with the chains, and then garbage collection and the decoding of the indexes.
+- A replica that serves a whole book over HTTP decodes its JSON, forwards it four times, and still evaluates its own chain. The benchmark's HTTP lender is one thread of Node, which may itself limit the faster HTTP rows.
+- Whole verdicts of four chains are four times the bytes to decode.

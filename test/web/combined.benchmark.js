@@ -125,6 +125,7 @@ async function compareTimes(name, chains, repeatCount, read) {
   const times = [undefined, ...chains].map(() => []);
   for (let repeat = 0; repeat < repeatCount; repeat++) {
     for (const [index, chain] of [undefined, ...chains].entries()) {
+      await sleep(2); // A replica confirms reads once a millisecond, so a read right after another would wait.
       const startTime = performance.now();
       const result = await read(chain, index - 1);
       times[index].push(typeof result === "number" ? result : performance.now() - startTime);
