@@ -23,6 +23,16 @@ import (
 	"github.com/wuyan-lending/bcr/policy"
 )
 
+// inlineScriptTest runs a script at once. As a parallel subtest it would start after every other test, while its cluster runs idle.
+type inlineScriptTest struct{ *testing.T }
+
+func (inlineScriptTest) Parallel()     {}
+func (inlineScriptTest) Verbose() bool { return testing.Verbose() }
+
+func (t inlineScriptTest) Run(name string, run func(testscript.T)) {
+	t.T.Run(name, func(t *testing.T) { run(inlineScriptTest{t}) })
+}
+
 // The script has these commands besides those of TestClientCommands:
 //
 //	post PATH FILE             sends FILE to a replica of ethereum
@@ -34,7 +44,7 @@ func TestLenderCombinesChains(t *testing.T) {
 	deployment := devnettest.StartChains(t, config, "ethereum", "base")
 	getCluster := func(name string) *devnet.Cluster { return deployment.Clusters[slices.Index(deployment.Names, name)] }
 	binaryDirectory := filepath.Dir(devnettest.BuildBinary(t))
-	testscript.Run(t, testscript.Params{
+	testscript.RunT(inlineScriptTest{t}, testscript.Params{
 		Files: []string{"testdata/chains/lender.txtar"},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": requireExitCode, "capture": captureOutput, "expand": expandFile, "wait-for": waitForPattern,
