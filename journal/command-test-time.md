@@ -13,9 +13,15 @@ Go ends a package's tests after 600 s. Those of `cmd/bcr` took 296 to 483 s on a
 
 Shared clusters were not tried: most of these tests change series, keys or members. The executable was already built once.
 
-| Four cores of a shared machine, s | Before | After |
+The lender's script then ran alone for the last 50 s, because `testscript` makes it a parallel subtest, which starts after every other test. It now starts with its own test.
+
+| One run each, on four cores of a shared machine of 32 | Machine's load | Time, s |
 |---|---|---|
-| `cmd/bcr` | 349 | AFTER |
-| `test/books` | | 159 |
+| `cmd/bcr` before | 4 to 26 | 349 |
+| Parallel, and without `test/books` | Not recorded; 72 to 82 | 192; 257 |
+| Also with the lender's script started at once | 69 to 80 | 189 |
+| `test/books` | Not recorded | 159 |
+
+One after the other, the two packages take about as long as before on a less busy machine. The gain is that each needs under a third of its timeout.
 
 No assertion, timeout, workload or seed changed.
