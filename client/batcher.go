@@ -19,6 +19,8 @@ const (
 	// A batch of the calls of claims also needs one call for each claimsPerBatchedCall of their client's claims in progress. Most of
 	// those wait for their commit, so few of the short reads before it overlap.
 	claimsPerBatchedCall = 16
+	// claimsPerReplicaCall replaces it for a replica, which evaluates or verifies the calls of a batch in turn. See journal/claim-cycle.md.
+	claimsPerReplicaCall = 32
 	// The calls of a source divide among its shards, so their batches fill more slowly. See journal/claim-parts.md.
 	maxSourceBatchDelay = 40 * time.Millisecond
 	// streamEndTimeout is how long a batch without callers waits for the end of its response, which keeps the connection.
@@ -50,6 +52,8 @@ type batcher[Request, Result any] struct {
 	countSharedBytes func(earlier []Request, request Request) int
 	// maxDelay, unless 0, replaces maxBatchDelay.
 	maxDelay time.Duration
+	// claimsPerCall, unless 0, replaces claimsPerBatchedCall.
+	claimsPerCall int64
 	// send returns once it has sent each result that it will get to the channel of its call.
 	send func(*batch[Request, Result]) error
 	// callCount counts the calls in progress, whether they are in a batch or not.
@@ -81,7 +85,7 @@ type batch[Request, Result any] struct {
 
 // startCall counts a call until finishCall, and returns the size of a batch that is worth sending. Below 2, the call goes alone.
 func (b *batcher[Request, Result]) startCall(ctx context.Context) (targetSize int) {
-	callCount := max(b.callCount.Add(1), countClaims(ctx)*targetRequestCount/claimsPerBatchedCall)
+	callCount := max(b.callCount.Add(1), countClaims(ctx)*targetRequestCount/cmp.Or(b.claimsPerCall, claimsPerBatchedCall))
 	return int(callCount+targetRequestCount-1) / targetRequestCount
 }
 
