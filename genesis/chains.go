@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -97,17 +96,7 @@ func JoinChainNames(chains []Chain) string {
 }
 
 // LoadChains is ParseChains for the file at path.
-func LoadChains(path string) ([]Chain, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read genesis: %w", err)
-	}
-	chains, err := ParseChains(content)
-	if err != nil {
-		return nil, fmt.Errorf("genesis file %s: %w", path, err)
-	}
-	return chains, nil
-}
+func LoadChains(path string) ([]Chain, error) { return loadFile(path, ParseChains) }
 
 // IsChainsFile reports whether content is that of a chains.json, as opposed to a genesis.json.
 func IsChainsFile(content []byte) bool {

@@ -25,16 +25,18 @@ type document struct {
 }
 
 // Load reads and validates the genesis file at path.
-func Load(path string) (*Genesis, error) {
+func Load(path string) (*Genesis, error) { return loadFile(path, Parse) }
+
+func loadFile[T any](path string, parse func([]byte) (T, error)) (zero T, _ error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read genesis: %w", err)
+		return zero, fmt.Errorf("read genesis: %w", err)
 	}
-	genesis, err := Parse(content)
+	parsed, err := parse(content)
 	if err != nil {
-		return nil, fmt.Errorf("genesis file %s: %w", path, err)
+		return zero, fmt.Errorf("genesis file %s: %w", path, err)
 	}
-	return genesis, nil
+	return parsed, nil
 }
 
 // Parse decodes and validates the content of a genesis file.
