@@ -152,7 +152,7 @@ func (f *indexFlags) serveReaders(ctx context.Context, readers []*index.Reader, 
 		return err
 	}
 	slog.Info("serving", "directory", f.directory, "address", listener.Addr())
-	return httpserver.Serve(ctx, listener, remote.NewPartsHandler(readers, httpserver.NewMetrics(), readinessChecks...))
+	return httpserver.Serve(ctx, listener, remote.NewServerHandler(readers, httpserver.NewMetrics(), readinessChecks...))
 }
 
 func (f *indexFlags) downloadIndex(command *cobra.Command, arguments []string) error {

@@ -47,7 +47,7 @@ func newRotateCommand() *cobra.Command {
 		return step
 	}
 	addStep("token", "Replace the operator token", func(layout provision.Layout) ([]string, error) {
-		return provision.RotateChainTokens(layout, connection.chainName)
+		return provision.RotateOperatorToken(layout, connection.chainName)
 	}, installOnReplicas)
 	addStep("certificates", "Replace every certificate and its key, using the newest authority", provision.RotateCertificates, installOnReplicas)
 	addStep("add-authority", "Create a certificate authority, and trust it beside the current one", provision.AddAuthority,

@@ -38,7 +38,7 @@ func BenchmarkServedCheck(b *testing.B) {
 	server := &timedServer{b: b}
 	for b.Loop() {
 		reader := index.NewReader(generator.directory)
-		server.handler = remote.NewServerHandler(reader, prometheus.NewRegistry())
+		server.handler = remote.NewServerHandler([]*index.Reader{reader}, prometheus.NewRegistry())
 		served := remote.NewClient(server, "http://index.test")
 		for i := range roundCount * watcherCount {
 			scopeIndex := i / watcherCount * roundLength

@@ -132,7 +132,7 @@ func TestKnownIssueTokenRetiredByEarlierReleaseIsAccepted(t *testing.T) {
 	retiredToken, err := provision.ReadOperatorToken(cluster.Layout.OperatorTokenPath())
 	require.NoError(t, err)
 	replica.Stop()
-	_, err = provision.RotateOperatorToken(cluster.Layout)
+	_, err = provision.RotateOperatorToken(cluster.Layout, "")
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(filepath.Join(replica.Directory, "markers")))
 	require.NoError(t, cluster.Genesis.Save(filepath.Join(replica.Directory, "genesis.json")))

@@ -79,7 +79,7 @@ func TestOutdatedGenesisDoesNotReinstateOperatorToken(t *testing.T) {
 		require.NoError(t, err)
 		outdated, err := os.ReadFile(genesisPath)
 		require.NoError(t, err)
-		_, err = provision.RotateOperatorToken(cluster.Layout)
+		_, err = provision.RotateOperatorToken(cluster.Layout, "")
 		require.NoError(t, err)
 		currentToken, err := provision.ReadOperatorToken(cluster.Layout.OperatorTokenPath())
 		require.NoError(t, err)

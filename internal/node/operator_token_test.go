@@ -22,7 +22,7 @@ func (c *memoryCluster) rotateToken() (previous, current string) {
 	time.Sleep(time.Second) // Each replica verifies its token.
 	previous, err := provision.ReadOperatorToken(c.Layout.OperatorTokenPath())
 	require.NoError(c.t, err)
-	_, err = provision.RotateOperatorToken(c.Layout)
+	_, err = provision.RotateOperatorToken(c.Layout, "")
 	require.NoError(c.t, err)
 	current, err = provision.ReadOperatorToken(c.Layout.OperatorTokenPath())
 	require.NoError(c.t, err)

@@ -88,12 +88,6 @@ func (v *View) IsFrozen() bool { return v.settings.Frozen }
 // Limits returns the bounds on new claims.
 func (v *View) Limits() claim.Limits { return v.settings.Limits }
 
-// SweepQuorum returns the designated watchers and their threshold. The caller must not modify it.
-func (v *View) SweepQuorum() claim.SweepQuorum { return v.settings.Sweep }
-
-// DesignatedAccounts returns the designated keepers and relays. The caller must not modify them.
-func (v *View) DesignatedAccounts() claim.DesignatedAccounts { return v.settings.Designated }
-
 // IsDesignated reports whether account is a designated watcher, keeper or relay.
 func (v *View) IsDesignated(account common.Address) bool {
 	return slices.Contains(v.settings.Sweep.Watchers, account) ||

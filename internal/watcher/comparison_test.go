@@ -33,7 +33,7 @@ func TestIndexOfAForkPassesNoClaim(t *testing.T) {
 					reader, _ := f.buildIndex(newEmptyFork(forkHeight))
 					var forked index.Index = reader
 					if isServed {
-						forked = remote.NewClient(handlerClient{remote.NewServerHandler(reader, prometheus.NewRegistry())}, "http://index.test")
+						forked = remote.NewClient(handlerClient{remote.NewServerHandler([]*index.Reader{reader}, prometheus.NewRegistry())}, "http://index.test")
 					}
 					f.config.Indexes = new(watcher.IndexSet)
 					f.config.Indexes.Add("fork", forked)

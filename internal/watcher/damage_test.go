@@ -60,7 +60,7 @@ func TestBitFlipInAPageThatWasReadPassesNoClaim(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
 				reader, flipBit := f.buildIndex(f.chain)
-				server := remote.NewServerHandler(reader, prometheus.NewRegistry())
+				server := remote.NewServerHandler([]*index.Reader{reader}, prometheus.NewRegistry())
 				if f.config.Indexes = new(watcher.IndexSet); isServed {
 					f.config.Indexes.Add(name, remote.NewClient(handlerClient{server}, "http://index.test"))
 				} else {

@@ -111,7 +111,7 @@ func TestFollowIndexesEachNewBlock(t *testing.T) {
 	var follower sync.WaitGroup
 	t.Cleanup(follower.Wait)
 	follower.Go(func() {
-		(&Follower{Upstream: newUpstream(&fakeSource{chain: chain}), Writer: writer, Logger: slog.Default()}).Run(t.Context())
+		RunFollowers(t.Context(), []*Follower{{Upstream: newUpstream(&fakeSource{chain: chain}), Writer: writer, Logger: slog.Default()}})
 	})
 	for range 3 {
 		height := chain.AddBlock().Height
@@ -163,7 +163,7 @@ func TestFollowerUsesTheSecondSourceIfTheFirstFails(t *testing.T) {
 			require.Error(t, follower.CheckProgress())
 			var group sync.WaitGroup
 			t.Cleanup(group.Wait)
-			group.Go(func() { follower.Run(t.Context()) })
+			group.Go(func() { RunFollowers(t.Context(), []*Follower{follower}) })
 			require.Eventually(t, func() bool { return follower.Writer.NextHeight() > head && follower.CheckProgress() == nil }, time.Minute, time.Millisecond)
 		})
 	}

@@ -44,10 +44,8 @@ type Follower struct {
 	currentAt atomic.Pointer[time.Time]
 }
 
-// Run follows the sources until ctx ends. It logs failures and retries.
-func (f *Follower) Run(ctx context.Context) { RunFollowers(ctx, []*Follower{f}) }
-
-// RunFollowers is Run for followers with one Upstream and Logger. They share the polls of each source.
+// RunFollowers follows the sources until ctx ends. It logs failures and retries. followers have one Upstream and Logger, and share
+// the polls of each source.
 func RunFollowers(ctx context.Context, followers []*Follower) {
 	var pollers sync.WaitGroup
 	defer pollers.Wait()

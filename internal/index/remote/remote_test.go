@@ -310,7 +310,7 @@ func TestServerSendsOnlySegmentFiles(t *testing.T) {
 
 func TestServerIsReadyOnceItHasASegment(t *testing.T) {
 	writer := openWriter(t, newChain(), t.TempDir(), index.Shard{})
-	handler := NewServerHandler(writer.Reader, prometheus.NewRegistry())
+	handler := NewServerHandler([]*index.Reader{writer.Reader}, prometheus.NewRegistry())
 	require.HTTPError(t, handler.ServeHTTP, http.MethodGet, "/readyz", nil)
 	require.NoError(t, writer.Append(&ledger.Block{Height: 100}))
 	require.HTTPSuccess(t, handler.ServeHTTP, http.MethodGet, "/readyz", nil)

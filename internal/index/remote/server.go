@@ -15,12 +15,8 @@ import (
 
 // NewServerHandler returns all routes of a standalone index server: the IndexService, metrics and health checks.
 // The server is ready once it has a segment, unless a query has met a corrupt page or one of readinessChecks fails.
-func NewServerHandler(reader *index.Reader, metrics *prometheus.Registry, readinessChecks ...func() error) http.Handler {
-	return NewPartsHandler([]*index.Reader{reader}, metrics, readinessChecks...)
-}
-
-// NewPartsHandler is NewServerHandler for the readers of index.ListParts. A download gets the first part.
-func NewPartsHandler(readers []*index.Reader, metrics *prometheus.Registry, readinessChecks ...func() error) http.Handler {
+// readers are those of index.ListParts. A download gets the first part.
+func NewServerHandler(readers []*index.Reader, metrics *prometheus.Registry, readinessChecks ...func() error) http.Handler {
 	metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "bcr_index_head_height", Help: "The highest height that the index covers."},
 		func() float64 {

@@ -49,9 +49,6 @@ type Confirmer struct {
 // New returns a Confirmer that has no confirmation until Run is called.
 func New(config Config) *Confirmer {
 	confirmer := &Confirmer{config: config, answers: answerLog{attestors: make(map[string]AttestorStatus)}}
-	for _, source := range config.Sources {
-		confirmer.answers.sources = append(confirmer.answers.sources, SourceStatus{Name: source.Name})
-	}
 	config.Metrics.MustRegister(collector{confirmer})
 	return confirmer
 }
@@ -85,17 +82,15 @@ func (c *Confirmer) Run(ctx context.Context) {
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
-	for sourceIndex := range c.config.Sources {
-		group.Go(func() { c.pollSource(ctx, sourceIndex) })
+	for _, source := range c.config.Sources {
+		group.Go(func() { c.pollSource(ctx, source) })
 	}
 }
 
-func (c *Confirmer) pollSource(ctx context.Context, sourceIndex int) {
-	source := c.config.Sources[sourceIndex]
+func (c *Confirmer) pollSource(ctx context.Context, source client.Source) {
 	warnings, backoff := rate.Sometimes{Interval: warningInterval}, wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
 	for ctx.Err() == nil {
-		err := c.runChallenge(ctx, source)
-		if c.answers.recordSource(sourceIndex, err); err != nil && ctx.Err() == nil {
+		if err := c.runChallenge(ctx, source); err != nil && ctx.Err() == nil {
 			warnings.Do(func() { c.config.Logger.Warn("no head confirmation", "source", source.Name, "error", err) })
 		}
 		if c.GetStatus().ConfirmedHeight == nil {

@@ -40,10 +40,11 @@ func TestSourceCannotForgeAConfirmation(t *testing.T) {
 	state := registrytest.New(t)
 	state.AddBlocks(3)
 	blocks, height := state.Chain, state.Chain.Head()-1
+	var challengeErr error
 	runChallenge := func(answer answerFunc) Status {
 		sources := client.NewSourceSet(fakeSource{chain: blocks, answer: answer}).ListSources()
 		confirmer := New(Config{Sources: sources, GetView: state.Store.View, Logger: slog.Default(), Metrics: prometheus.NewRegistry()})
-		confirmer.answers.recordSource(0, confirmer.runChallenge(t.Context(), sources[0]))
+		challengeErr = confirmer.runChallenge(t.Context(), sources[0])
 		return confirmer.GetStatus()
 	}
 	var recorded []ledger.HeadConfirmation
@@ -51,7 +52,7 @@ func TestSourceCannotForgeAConfirmation(t *testing.T) {
 		recorded = blocks.ConfirmHead(challenge, height)[:blocks.Attestors.Threshold]
 		return recorded
 	})
-	require.NoError(t, status.Sources[0].Err)
+	require.NoError(t, challengeErr)
 	require.Equal(t, &height, status.ConfirmedHeight)
 	require.NotZero(t, status.Attestors[0].ConfirmedAt)
 	require.Zero(t, status.Attestors[blocks.Attestors.Threshold].ConfirmedAt)

@@ -3,7 +3,6 @@ package confirm
 import (
 	"crypto/ed25519"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +16,8 @@ import (
 type Status struct {
 	// ConfirmedHeight is the lowest height through which a tail is confirmed, or nil if none is.
 	ConfirmedHeight *uint64
-	// Attestors is in the order of the registry's attestor set, and Sources in that of Config.Sources.
+	// Attestors is in the order of the registry's attestor set.
 	Attestors []AttestorStatus
-	Sources   []SourceStatus
 }
 
 // AttestorStatus is an attestor's latest confirmation, whose head the registry may not have yet.
@@ -30,19 +28,10 @@ type AttestorStatus struct {
 	ConfirmedAt time.Time
 }
 
-// SourceStatus is the outcome of the challenges through one source.
-type SourceStatus struct {
-	Name string
-	// AnsweredAt is the end of the last successful challenge, or zero. Err is the error of the last challenge.
-	AnsweredAt time.Time
-	Err        error
-}
-
 // answerLog holds the latest answers for Status. No verdict depends on it.
 type answerLog struct {
 	mutex     sync.Mutex
 	attestors map[string]AttestorStatus
-	sources   []SourceStatus
 }
 
 func (l *answerLog) recordAttestor(confirmation ledger.HeadConfirmation, issuedAt time.Time) {
@@ -53,23 +42,14 @@ func (l *answerLog) recordAttestor(confirmation ledger.HeadConfirmation, issuedA
 	}
 }
 
-func (l *answerLog) recordSource(sourceIndex int, err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.sources[sourceIndex].Err = err; err == nil {
-		l.sources[sourceIndex].AnsweredAt = time.Now()
-	}
-}
-
-// GetStatus returns the current Status. It has only Sources while the replica's state is being rebuilt.
-func (c *Confirmer) GetStatus() Status {
+// GetStatus returns the current Status. It is empty while the replica's state is being rebuilt.
+func (c *Confirmer) GetStatus() (status Status) {
 	view, err := c.getSettings()
-	c.answers.mutex.Lock()
-	defer c.answers.mutex.Unlock()
-	status := Status{Sources: slices.Clone(c.answers.sources)}
 	if err != nil {
 		return status
 	}
+	c.answers.mutex.Lock()
+	defer c.answers.mutex.Unlock()
 	if height, isConfirmed := c.FindConfirmedHeight(view, time.Now()); isConfirmed {
 		status.ConfirmedHeight = &height
 	}

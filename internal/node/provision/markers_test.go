@@ -35,7 +35,7 @@ func TestMarkersReachNewReplicaDirectoriesButNoRestoredRegistry(t *testing.T) {
 	requireMarkers(1, nil, false)
 
 	require.NoError(t, provision.RecordStart(layout, 4))
-	_, err := provision.RotateOperatorToken(layout)
+	_, err := provision.RotateOperatorToken(layout, "")
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(layout.ReplicaDirectory(2)))
 	require.NoError(t, provision.AddReplica(layout, newConfig().Replicas[1]))

@@ -55,7 +55,7 @@ func TestRotationRefusesOtherDirectories(t *testing.T) {
 	empty := t.TempDir()
 	for _, directory := range []string{empty, initializeLayout(t).ReplicaDirectory(1)} {
 		for _, rotate := range []func(provision.Layout) ([]string, error){
-			provision.AddAuthority, provision.RotateCertificates, provision.RetireAuthorities, provision.RotateOperatorToken,
+			provision.AddAuthority, provision.RotateCertificates, provision.RetireAuthorities, rotateTokens,
 		} {
 			_, err := rotate(provision.Layout(directory))
 			require.Error(t, err)
@@ -125,7 +125,7 @@ func TestCertificateRotationResumesBetweenAKeyAndItsCertificate(t *testing.T) {
 
 func TestFailedRotationChangesNoFile(t *testing.T) {
 	for unwritableName, rotate := range map[string]func(provision.Layout) ([]string, error){
-		"operator.token":     provision.RotateOperatorToken,
+		"operator.token":     rotateTokens,
 		"ca.crt":             provision.AddAuthority,
 		"replica-2/peer.key": provision.RotateCertificates,
 		"replica-2/signer.key": func(layout provision.Layout) ([]string, error) {
@@ -168,7 +168,7 @@ func TestGenesisEditKeepsAConcurrentRotation(t *testing.T) {
 		require.NoError(t, err)
 		var expected *genesis.Genesis
 		finishRotation := func(provision.Layout) {
-			_, err := provision.RotateOperatorToken(layout)
+			_, err := rotateTokens(layout)
 			require.NoError(t, err)
 			expected = loadReplica(t, layout, 2).Genesis
 			require.NoError(t, lock.Close())
@@ -189,7 +189,7 @@ func TestRepeatedTokenRotationRetiresTheOriginalTokenAfterAnyInterruption(t *tes
 	for committedCount, isComplete := 0, false; !isComplete; committedCount++ {
 		layout := initializeLayout(t)
 		originalHash, originalFiles := loadReplica(t, layout, 1).Genesis.OperatorTokenHash, readFiles(t, layout)
-		paths, err := provision.RotateOperatorToken(layout) // The paths are in the order of their replacement.
+		paths, err := rotateTokens(layout) // The paths are in the order of their replacement.
 		require.NoError(t, err)
 		isComplete = committedCount == len(paths)
 		for _, path := range paths[committedCount:] {
@@ -198,7 +198,7 @@ func TestRepeatedTokenRotationRetiresTheOriginalTokenAfterAnyInterruption(t *tes
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 			}
 		}
-		_, err = provision.RotateOperatorToken(layout)
+		_, err = rotateTokens(layout)
 		require.NoError(t, err)
 		for _, member := range newConfig().Replicas {
 			replica := loadReplica(t, layout, member.ID)
@@ -229,4 +229,8 @@ func TestAddedAuthorityIsValidAndExpiresAfterEachPredecessor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func rotateTokens(root provision.Layout) ([]string, error) {
+	return provision.RotateOperatorToken(root, "")
 }

@@ -106,12 +106,9 @@ func adoptOperatorToken(existing []Chain, staged Chain) error {
 	return cmp.Or(filesystem.ReplaceFiles(file), os.Remove(stagedPath))
 }
 
-// RotateOperatorToken replaces the operator token of every chain. See RotateChainTokens.
-func RotateOperatorToken(root Layout) ([]string, error) { return RotateChainTokens(root, "") }
-
-// RotateChainTokens replaces the operator token of each chain of Layout.SelectChains, and its hash in every genesis file. Each
+// RotateOperatorToken replaces the operator token of each chain of Layout.SelectChains, and its hash in every genesis file. Each
 // replica gets a marker of the earlier one.
-func RotateChainTokens(root Layout, nameOrID string) ([]string, error) {
+func RotateOperatorToken(root Layout, nameOrID string) ([]string, error) {
 	chains, listErr := root.ListChains()
 	selected, selectErr := root.SelectChains(nameOrID)
 	if err := cmp.Or(listErr, selectErr); err != nil {

@@ -51,8 +51,6 @@ type Config struct {
 	Limits *claim.Limits
 	// Series defaults, if KeeperCount is positive, to the never-liquidated series from the first checkpoint.
 	Series []claim.SeriesDefinition
-	// KeeperBalance defaults to a million bonds for each keeper.
-	KeeperBalance uint64
 	// PreferredBasePort, if set and free, is the first of the cluster's 200 ports.
 	PreferredBasePort int
 	// RequiresBasePort makes Start fail instead of using other ports, also those of an existing cluster.
@@ -216,7 +214,6 @@ func (c *Cluster) createGenesis() (err error) {
 		WatcherCount:   c.config.DesignatedCount,
 		SweepThreshold: c.config.SweepThreshold,
 		Designated:     designated,
-		KeeperBalance:  c.config.KeeperBalance,
 		Series:         series,
 	})
 	return err

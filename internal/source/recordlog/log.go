@@ -119,11 +119,8 @@ func (l *Log) PruneRecords(fromHeight, endHeight uint64) error {
 	return l.Data.PunchHole(offsets[min(1, len(offsets)-1)], offsets[max(len(offsets)-2, 0)])
 }
 
-// Append durably adds the records from NextHeight. After an error the log is unchanged.
-func (l *Log) Append(records [][]byte) error { return l.AppendAt(l.NextHeight(), records) }
-
-// AppendAt is Append for the records from fromHeight, which is at least NextHeight. The skipped heights take no disk space,
-// and must not be read.
+// AppendAt durably adds the records from fromHeight, which is at least NextHeight. The skipped heights take no disk space,
+// and must not be read. After an error the log is unchanged.
 func (l *Log) AppendAt(fromHeight uint64, records [][]byte) error {
 	current := l.state.Load()
 	if len(records) == 0 && fromHeight == current.NextHeight {

@@ -15,7 +15,7 @@ func openLog(t *testing.T, directory string, appended ...[]byte) *Log {
 	log, err := Open(directory, firstHeight)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	require.NoError(t, log.Append(appended))
+	require.NoError(t, log.AppendAt(log.NextHeight(), appended))
 	return log
 }
 
@@ -40,7 +40,7 @@ func TestOpenDiscardsAnUncommittedAppend(t *testing.T) {
 	log := openLog(t, directory, []byte{1})
 	committedState, err := os.ReadFile(log.statePath)
 	require.NoError(t, err)
-	require.NoError(t, log.Append([][]byte{{2, 2}, {3}}))
+	require.NoError(t, log.AppendAt(log.NextHeight(), [][]byte{{2, 2}, {3}}))
 	require.NoError(t, log.Close())
 	require.NoError(t, os.WriteFile(log.statePath, committedState, 0o600))
 	require.Equal(t, [][]byte{{1}, {4}}, readRecords(t, openLog(t, directory, []byte{4})))
