@@ -29,12 +29,11 @@ const stagingDirectory = "restoring"
 // restorePlan lets each replica download its own data, so that no single link carries a copy for all of them. It has every input that
 // affects the state, and an exact commit index, so all replicas reach the same one.
 type restorePlan struct {
-	ArchiveURL  string `json:"archive_url"`
-	FromEpoch   uint64 `json:"from_epoch"`
-	CommitIndex uint64 `json:"commit_index"`
-	Epoch       uint64 `json:"epoch"`
-	Freeze      bool   `json:"freeze"`
-	KeepArchive bool   `json:"keep_archive"`
+	ArchiveURL  string                  `json:"archive_url"`
+	Point       logarchive.RestorePoint `json:"point"`
+	Epoch       uint64                  `json:"epoch"`
+	Freeze      bool                    `json:"freeze"`
+	KeepArchive bool                    `json:"keep_archive"`
 }
 
 // writePlan reads only the genesis of a checkpoint and the names of the log's objects.
@@ -45,18 +44,18 @@ func (r *restoration) writePlan(ctx context.Context) error {
 	if err := r.archive.ReadCheckpoint(ctx, nil, r.readStart); err != nil {
 		return err
 	}
-	commitIndex, err := r.archive.FindCommitIndex(ctx)
+	point, err := r.archive.FindExactPoint(ctx)
 	if err != nil {
 		return err
 	}
 	for _, unfreeze := range r.Published.Unfreezes { // Each replica verifies them against its state.
 		r.document.MergeUnfreeze(unfreeze)
 	}
-	r.report = &bcrv1.BackupReport{RegistryId: r.document.RegistryID.Hex(), RegistryEpoch: r.Epoch, CommitIndex: commitIndex}
+	r.report = &bcrv1.BackupReport{RegistryId: r.document.RegistryID.Hex(), RegistryEpoch: r.Epoch, CommitIndex: point.CommitIndex}
 	if err := filesystem.CreateDirectory(r.directory, 0o700); err != nil {
 		return err
 	}
-	return statefile.Save(filepath.Join(r.directory, provision.RestorePlanFile), restorePlan{r.ArchiveURL, r.archive.Epoch, commitIndex, r.Epoch, r.Freeze, r.KeepArchive})
+	return statefile.Save(filepath.Join(r.directory, provision.RestorePlanFile), restorePlan{r.ArchiveURL, point, r.Epoch, r.Freeze, r.KeepArchive})
 }
 
 // RunPlan fills the data directory of replica from the archive if Restore has left a plan there. It must precede AcceptRestoredFiles.
@@ -101,14 +100,14 @@ func (p restorePlan) downloadStores(ctx context.Context, replica *provision.Repl
 		return err
 	}
 	job := restoration{cluster: replica.Genesis, fs: vfs.Default, directory: staging, isOnReplica: true, RestoreConfig: RestoreConfig{
-		ArchiveURL: p.ArchiveURL, Point: logarchive.RestorePoint{Epoch: p.FromEpoch, CommitIndex: p.CommitIndex}, KeepArchive: p.KeepArchive,
+		ArchiveURL: p.ArchiveURL, Point: p.Point, KeepArchive: p.KeepArchive,
 		Epoch: p.Epoch, Freeze: p.Freeze, Published: replica.Genesis, ReportProgress: reportProgress,
 	}}
 	if err := job.restoreArchive(ctx); err != nil {
 		return err
 	}
 	if !bytes.Equal(encodeUnfreezes(job.document), encodeUnfreezes(replica.Genesis)) {
-		return fmt.Errorf("the unfreezes of the genesis file are not those at commit index %d: repeat the restore without --on-replicas", p.CommitIndex)
+		return fmt.Errorf("the unfreezes of the genesis file are not those at commit index %d: repeat the restore without --on-replicas", p.Point.CommitIndex)
 	}
 	return writeManifest(staging)
 }

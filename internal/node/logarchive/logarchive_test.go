@@ -131,10 +131,14 @@ func (a *testArchive) restoreState(point RestorePoint) ([]byte, error) {
 	if err := source.ReplayLog(a.t.Context(), state, nil); err != nil {
 		return nil, err
 	}
-	commitIndex, err := source.FindCommitIndex(a.t.Context())
+	snapshot := takeSnapshot(a.t, state)
+	exactPoint, err := source.FindExactPoint(a.t.Context())
 	require.NoError(a.t, err)
-	require.EqualValues(a.t, state.GetApplied().Index, commitIndex)
-	return takeSnapshot(a.t, state), nil
+	require.EqualValues(a.t, state.GetApplied().Index, exactPoint.CommitIndex)
+	if point.CommitIndex == 0 {
+		a.requireRestored(exactPoint, snapshot)
+	}
+	return snapshot, nil
 }
 
 func (a *testArchive) requireRestored(point RestorePoint, expected []byte) {
@@ -239,6 +243,22 @@ func TestRestoreFollowsTheLogThatAVouchKept(t *testing.T) {
 		a.uploadLog(kept)
 		a.requireRestored(RestorePoint{}, kept.snapshots[kept.getLastIndex()])
 	}
+}
+
+func TestRestoreToATimeBeforeAVouchHasTheLogThatItGaveUp(t *testing.T) {
+	abandoned, kept, a := newLog(t), newLog(t), newArchive(t)
+	a.uploadLog(abandoned)
+	index := abandoned.appendTicks(1, 20)
+	a.uploadLog(abandoned)
+	pointTime := time.Now()
+	time.Sleep(2 * time.Millisecond)
+	abandoned.appendTicks(1, 5)
+	a.uploadLog(abandoned)
+	for _, count := range []int{5, 40} {
+		kept.appendTicks(1000, count)
+		a.uploadLog(kept)
+	}
+	a.requireRestored(RestorePoint{Time: pointTime}, abandoned.snapshots[index])
 }
 
 func TestRestoreFailsAtEachMissingOrDamagedObject(t *testing.T) {

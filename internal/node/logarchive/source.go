@@ -34,11 +34,11 @@ const (
 
 // RestorePoint selects an archived commit position. The zero value is the last one of the newest epoch.
 type RestorePoint struct {
-	Epoch uint64
+	Epoch uint64 `json:"epoch"`
 	// CommitIndex, unless it is 0, is restored exactly.
-	CommitIndex uint64
+	CommitIndex uint64 `json:"commit_index"`
 	// Time, unless it is zero, selects the last position that a replica has seen committed by then. See maxPositionAge.
-	Time time.Time
+	Time time.Time `json:"time,omitzero"`
 }
 
 // Source has what a restore to one RestorePoint reads.
@@ -190,15 +190,16 @@ func (s *Source) ReplayLog(ctx context.Context, machine statemachine.StateMachin
 	return err
 }
 
-// FindCommitIndex returns the index at which ReplayLog would end, from the names of the objects.
-func (s *Source) FindCommitIndex(ctx context.Context) (uint64, error) {
+// FindExactPoint returns a point with the epoch and the commit index at which ReplayLog would end, from the names of the objects. It
+// keeps RestorePoint.Time, without which that index would select the branch of a later vouch.
+func (s *Source) FindExactPoint(ctx context.Context) (RestorePoint, error) {
 	position, err := s.followLog(ctx, func(_ raftlog.EntryID, chain []chunkName) (raftlog.EntryID, error) {
 		return chain[len(chain)-1].last, nil
 	})
 	if err != nil && ctx.Err() == nil {
-		return 0, fmt.Errorf("%w; --commit-index %d restores the entries before that", err, position.Index)
+		return RestorePoint{}, fmt.Errorf("%w; --commit-index %d restores the entries before that", err, position.Index)
 	}
-	return min(position.Index, s.getMaxIndex()), err
+	return RestorePoint{Epoch: s.Epoch, CommitIndex: min(position.Index, s.getMaxIndex()), Time: s.point.Time}, err
 }
 
 // advanceFunc takes the objects of one group that continue the log after position, and returns the position after them.
