@@ -20,16 +20,19 @@ func (s *Store) EvictNextSegment(generation Generation, archivedNumber, maxBytes
 		return false, err
 	}
 	content, isIntact := s.listRecords(segment, s.getSegment(segment).IndexedBytes)
-	if !isIntact { // The records after the damage are unknown.
-		s.unevictableSegments = append(s.unevictableSegments, segment)
-		return true, nil
-	}
 	var maxNumber uint64
 	err := updateInChunks(content.names, func(_ int, chunk []common.Hash) error {
 		return s.updateIndex(generation, func() error {
-			return s.index.updateEntries(chunk, func(_ int, entry *indexEntry) { maxNumber = max(maxNumber, entry.sealedNumber) })
+			return s.index.updateEntries(chunk, func(_ int, entry *indexEntry) {
+				maxNumber, isIntact = max(maxNumber, entry.sealedNumber), isIntact && (len(entry.copies) == 0 || s.index.isHeld(entry))
+			})
 		})
 	})
+	// The records after a damaged header are unknown. A damaged pack may be lost, and so have the only copy of its intact bodies.
+	if err == nil && !isIntact {
+		s.unevictableSegments = append(s.unevictableSegments, segment)
+		return true, nil
+	}
 	if err != nil || maxNumber > archivedNumber {
 		return false, err
 	}

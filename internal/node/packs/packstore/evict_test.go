@@ -46,3 +46,26 @@ func TestEvictionSkipsASegmentWithADamagedHeader(t *testing.T) {
 	store.requireHeld(2, recordsPerSegment)
 	store.requireNotHeld(recordsPerSegment, 2*recordsPerSegment)
 }
+
+// A pack with one damaged body never reaches the archive, and then counts as archived. Only this segment may have its other bodies.
+func TestEvictionKeepsADamagedPackUnlessItIsRepaired(t *testing.T) {
+	for _, isRepaired := range []bool{false, true} {
+		store := openStore(t)
+		store.putRange(0, 3*recordsPerSegment, 1)
+		store.collectFrom(3*recordsPerSegment, 2)
+		store.overwriteFirstSegment(testRecordBytes+100, []byte("corrupt"))
+		_, err := store.Read(makeName(1), Range{})
+		require.ErrorIs(t, err, errChecksum)
+		if isRepaired {
+			store.putRange(1, 2, 1)
+		}
+		store.evictSegments(2*recordsPerSegment, 0)
+		store.requireNotHeld(recordsPerSegment, 2*recordsPerSegment)
+		copies, err := store.ReadCopies(makeName(1), Range{Offset: 200, Size: 10})
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{makePack(1)[200:210]}, copies)
+		if isRepaired {
+			store.requireNotHeld(2, recordsPerSegment)
+		}
+	}
+}

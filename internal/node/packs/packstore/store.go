@@ -62,7 +62,7 @@ type Store struct {
 	// checkCount counts the calls of CheckSegments that have begun to list the files, and checkErr is the result of the last.
 	checkCount atomic.Uint64
 	checkErr   error
-	// unevictableSegments has those in which the eviction has met a damaged header.
+	// unevictableSegments has those in which the eviction has met a damaged header or pack.
 	unevictableSegments []segmentNumber
 
 	writer writer
