@@ -65,6 +65,9 @@ export function applyLocalClock(policy: Policy): Policy {
 
 /** Returns a policy with the same verdicts that is quicker to send: its filter is encoded, and it has no description. */
 export function compactPolicy(policy: Policy): Policy {
+  if (policy.filter?.clauses.length && policy.filter.encoded?.length) {
+    throw new RegistryError(Reason.INVALID_ARGUMENT, "filter sets both clauses and encoded");
+  }
   const filter = policy.filter && create(FilterSchema, { encoded: encodeFilter(policy.filter) });
   return { ...policy, filter, description: "", exclusions: [] };
 }
@@ -77,7 +80,7 @@ export function hashFilter(filter: Filter | undefined): Hex {
   return sha256(encodeFilter(filter));
 }
 
-/** Returns the canonical encoding of docs/formats.md. */
+/** Returns the canonical encoding of docs/formats.md. It refuses the clauses that a replica would, since the encoding hides their errors. */
 export function encodeFilter(filter: Filter | undefined): Uint8Array {
   if (!filter) throw new RegistryError(Reason.INVALID_ARGUMENT, "filter is not set: use getBuiltinPolicy or parsePolicy");
   if (filter.clauses.length === 0) return filter.encoded;
@@ -99,10 +102,22 @@ export function encodeFilter(filter: Filter | undefined): Uint8Array {
 }
 
 function listGroupKeys({ topic0s, contracts }: Clause): string[] {
+  if (contracts.length === 0 || topic0s.length === 0) {
+    throw new RegistryError(Reason.INVALID_SCOPE, "filter has a clause without contracts or without topic0s");
+  }
+  const addresses = contracts.map(parseContract);
   return topic0s.flatMap((topic0) => {
     if (!isHash(topic0)) throw new RegistryError(Reason.INVALID_SCOPE, `topic0 "${topic0}" is not 0x and 64 hex digits`);
-    return contracts.map((contract) => `${topic0} ${getAddress(contract)}`.toLowerCase());
+    return addresses.map((address) => `${topic0} ${address}`.toLowerCase());
   });
+}
+
+function parseContract(contract: string): Hex {
+  const address = getAddress(contract);
+  if (/[a-f]/.test(contract) && /[A-F]/.test(contract) && address !== contract) {
+    throw new RegistryError(Reason.INVALID_ARGUMENT, `filter.contracts: address ${contract} has an invalid EIP-55 checksum`);
+  }
+  return address;
 }
 
 function getSlotMask({ slots }: Clause): number {

@@ -79,6 +79,28 @@ for (const [name, ethereumKind, base, expectedKind, expectedChain] of [
   });
 }
 
+test("a filter that a replica would refuse is not encoded into a valid one", () => {
+  const clause = {
+    contracts: ["0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E2"],
+    topic0s: [`0x${"33".repeat(32)}`],
+    slots: ["topic1"],
+  };
+  const createClientWith = (filter) =>
+    new CombinedClient(chains, [
+      { chain: "ethereum", registryId: chains[0].registryId, policy: create(PolicySchema, { filter }) },
+    ]);
+  for (const [fields, expected] of [
+    [{ contracts: ["0x87870Bca3F3fD6335C3F4ce8392D69350B4fA4E3"] }, /invalid EIP-55 checksum/],
+    [{ contracts: [] }, /without contracts or without topic0s/],
+    [{ topic0s: [] }, /without contracts or without topic0s/],
+  ]) {
+    assert.throws(() => createClientWith({ clauses: [clause, { ...clause, ...fields }] }), expected);
+  }
+  assert.throws(() => createClientWith({ clauses: [clause], encoded: Uint8Array.of(1) }), /both clauses and encoded/);
+  for (const digits of ["ab".repeat(20), "AB".repeat(20)])
+    createClientWith({ clauses: [{ ...clause, contracts: [`0x${digits}`] }] });
+});
+
 test("a part that became older than max_lag is read again", async (context) => {
   const kinds = [CLEAN, EVENTS_FOUND];
   const registries = {
