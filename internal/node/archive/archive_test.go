@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -152,4 +153,21 @@ func TestUnmountAfterTheMarkerWasReadFailsWritesAndReads(t *testing.T) {
 	_, err = bucket.Get(t.Context(), archive.GetPackKey(common.Hash{2}), 0, 1)
 	require.ErrorContains(t, err, "unmounted")
 	require.NotErrorIs(t, err, archive.ErrNotFound)
+}
+
+// S3 returns at most 1,000 names for each request.
+func TestListingHasEveryPageInS3(t *testing.T) {
+	bucket, err := archive.Open(t.Context(), archivetest.RequireS3URL(t), createRegistryID())
+	require.NoError(t, err)
+	var writes errgroup.Group
+	writes.SetLimit(16)
+	expected := make([]string, 1001)
+	for index := range expected {
+		expected[index] = strconv.Itoa(index)
+		writes.Go(func() error { return bucket.Put(t.Context(), "log/"+expected[index], []byte{1}) })
+	}
+	require.NoError(t, writes.Wait())
+	actual, err := bucket.List(t.Context(), "log/")
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected, actual)
 }

@@ -177,6 +177,7 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 		}
 		// During an outage every replica waits in this write. Without the second read, each would then upload the whole backlog.
 		if err := store.putMarker(pollCtx); err != nil {
+			a.succession.recordFailure(time.Now())
 			return err
 		}
 		if err := a.readHead(pollCtx, store); err != nil || !isTakeoverDue() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -238,24 +237,40 @@ func (u *upload) uploadPacks(ctx context.Context, view *registry.View) error {
 		if err != nil {
 			return err
 		}
-		last := packs[len(packs)-1]
-		writes, ctx := errgroup.WithContext(ctx)
-		writes.SetLimit(maxConcurrentPacks)
-		for _, pack := range slices.DeleteFunc(packs, func(pack registry.Pack) bool { return pack.IsArchived }) {
-			writes.Go(func() error {
-				err := u.uploadPack(ctx, pack)
-				if errors.Is(err, packcore.ErrLost) && view.GetArchive().AllowsEviction {
-					return nil // verifyPacks records the loss, after which a restore that keeps the archive does without the pack.
-				}
-				return err
-			})
-		}
-		if err := writes.Wait(); err != nil {
+		if err := u.uploadListing(ctx, packs, view.GetArchive().AllowsEviction); err != nil {
 			return err
 		}
-		u.editHead(func(h *head) { h.PackNumber, h.PackName = last.Number, last.Name })
 	}
 	return nil
+}
+
+// uploadListing advances the head with each pack, so that a failure or another writer repeats only those in transit.
+func (u *upload) uploadListing(ctx context.Context, packs []registry.Pack, allowsEviction bool) error {
+	isDone, doneCount := make([]bool, len(packs)), 0
+	recordPack := func(index int) {
+		u.editHead(func(h *head) {
+			for isDone[index] = true; doneCount < len(packs) && isDone[doneCount]; doneCount++ {
+				h.PackNumber, h.PackName = packs[doneCount].Number, packs[doneCount].Name
+			}
+		})
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(maxConcurrentPacks)
+	for index, pack := range packs {
+		if pack.IsArchived {
+			recordPack(index)
+			continue
+		}
+		writes.Go(func() error {
+			// verifyPacks records a loss, after which a restore that keeps the archive does without that pack.
+			if err := u.uploadPack(ctx, pack); err != nil && (!allowsEviction || !errors.Is(err, packcore.ErrLost)) {
+				return err
+			}
+			recordPack(index)
+			return nil
+		})
+	}
+	return writes.Wait()
 }
 
 func (u *upload) uploadPack(ctx context.Context, pack registry.Pack) error {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -76,6 +77,21 @@ func (f *packFixture) getObjectPath(index int) string {
 func (f *packFixture) verifyOnce(t *testing.T) (registry.PackNumber, error) {
 	_, err := f.verifyPacks(t.Context())
 	return f.state.View().GetArchive().VerifiedPackNumber, err
+}
+
+func TestHeadCountsThePacksBeforeOneThatFailed(t *testing.T) {
+	f := newPackFixture(t, true)
+	f.head = head{}
+	delete(f.copies, f.packs[1].Name)
+	getPack, failingName := f.config.GetPack, f.packs[1].Name
+	f.config.GetPack = func(ctx context.Context, pack registry.Pack) ([]byte, error) {
+		for pack.Name == failingName && f.getHead().PackNumber == 0 {
+			runtime.Gosched() // The failure cancels the other writes.
+		}
+		return getPack(ctx, pack)
+	}
+	require.ErrorIs(t, f.uploadPacks(t.Context(), f.state.View()), os.ErrNotExist)
+	require.EqualValues(t, 1, f.getHead().PackNumber)
 }
 
 func TestNoPackIsVerifiedWithoutEviction(t *testing.T) {
