@@ -6,11 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/wuyan-lending/bcr/claim"
-	"github.com/wuyan-lending/bcr/internal/node/confirm"
 	"github.com/wuyan-lending/bcr/ledger"
 	"github.com/wuyan-lending/bcr/policy"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -42,59 +39,6 @@ const reportLag = overdueAge / 2
 
 // maxArchiveLag is the period of writes that the loss of the site may cost.
 const maxArchiveLag = 5 * time.Second
-
-// observation is what a replica knew at one time. It is immutable.
-type observation struct {
-	time time.Time
-	// voters has the outcome of the latest call to each voter.
-	voters []*bcrv1.LinkMember
-
-	// registry is nil, and the remaining fields are zero, if the replica could not read its state.
-	registry     *bcrv1.GetRegistryResponse
-	series       []*bcrv1.Series
-	defaultTerms []claim.Term
-	// isSourceTooLate reports that a contract of defaultTerms may precede the source's first height.
-	isSourceTooLate bool
-	// lastSealIndex is the commit index of the last claim, and oldestOpenIndex that of the oldest open one. Both are 0 if
-	// no claim is open.
-	lastSealIndex, oldestOpenIndex uint64
-	hasCurrentCheckpoint           bool
-	// headTimestamp is that of the latest attested block whose header the replica has, or 0.
-	headTimestamp uint64
-	confirmations confirm.Status
-	sources       []sourceState
-	reports       map[reporter]report
-	hasArchive    bool
-	archiveLag    time.Duration
-}
-
-// sourceState is a source's latest answer to GetSource.
-type sourceState struct {
-	name       string
-	answeredAt time.Time
-	// nextHeight follows its checkpoint, and is 0 without one.
-	nextHeight  uint64
-	stallReason string
-	// hasFailedCall reports that a later call got no answer.
-	hasFailedCall bool
-	// requestedAt is the start of the call that the answer ended, and failedAt the end of the latest call without an answer.
-	requestedAt, failedAt time.Time
-}
-
-type reporter struct {
-	role    bcrv1.DaemonRole
-	account common.Address
-}
-
-// report is a daemon's latest heartbeat.
-type report struct {
-	receivedAt            time.Time
-	problem, indexProblem string
-	// problemSince is when the first of the consecutive heartbeats with either problem was received.
-	problemSince time.Time
-}
-
-func (r report) hasProblem() bool { return r.problem != "" || r.indexProblem != "" }
 
 // assessment compares the latest observation with earlier ones, whose work should be finished.
 type assessment struct {
@@ -287,123 +231,6 @@ func (a assessment) assessReplicas() *bcrv1.Link {
 	link := newLink(replicasLink, a.voters, uint32(len(a.voters)/2+1))
 	if a.registry == nil && !isFailed(link) {
 		markFailed(link, "This replica cannot read its state yet, so ask another one.")
-	}
-	return link
-}
-
-// describeOverdueSeries names a series that lacks a claim which was possible overdueAge ago. It excuses a new series that
-// is catching up beside a current one. hasAdvanced reports whether any series gained heights in that time.
-func (a assessment) describeOverdueSeries() (problem string, hasAdvanced bool) {
-	dueHeight, _ := a.getDueHeight()
-	problemWithoutCurrent, hasCurrent := "no series is active: see bcr series add", false
-	for _, series := range a.series {
-		if series.GetRetired() && !series.GetAcceptsRepairs() {
-			continue
-		}
-		var earlier *bcrv1.Series
-		if index := slices.IndexFunc(a.due.series, func(other *bcrv1.Series) bool { return other.GetSeriesId() == series.GetSeriesId() }); index >= 0 {
-			earlier = a.due.series[index]
-		}
-		name, isAdvancing := series.GetDefinition().GetName(), earlier != nil && series.GetTipHeight() > earlier.GetTipHeight()
-		hasAdvanced = hasAdvanced || isAdvancing
-		if gaps, earlierGaps := series.GetGaps(), earlier.GetGaps(); len(gaps) > 0 && len(earlierGaps) > 0 &&
-			gaps[0].GetFromHeight() == earlierGaps[0].GetFromHeight() && gaps[0].GetFromHeight() <= dueHeight {
-			problem = fmt.Sprintf("series %s has a gap at height %d", name, gaps[0].GetFromHeight())
-		}
-		if series.GetRetired() {
-			continue
-		}
-		if a.isCurrent(series) {
-			hasCurrent = true
-			continue
-		}
-		if problemWithoutCurrent = fmt.Sprintf("series %s has not reached height %d", name, dueHeight); earlier != nil && !isAdvancing {
-			problem = problemWithoutCurrent
-		}
-	}
-	if !hasCurrent {
-		problem = cmp.Or(problem, problemWithoutCurrent)
-	}
-	return problem, hasAdvanced
-}
-
-// getReport omits a new problem until the replica's own calls show whether the sources are its cause.
-func (a assessment) getReport(role bcrv1.DaemonRole, account string) report {
-	latest := a.reports[reporter{role, common.HexToAddress(account)}]
-	hasAnswer := slices.ContainsFunc(a.sources, func(source sourceState) bool { return !source.requestedAt.Before(latest.problemSince) })
-	if !hasAnswer && slices.ContainsFunc(a.sources, func(source sourceState) bool { return !source.hasFailedCall }) {
-		latest.problem, latest.indexProblem = "", ""
-	}
-	return latest
-}
-
-func (a assessment) assessKeepers() *bcrv1.Link {
-	var members []*bcrv1.LinkMember
-	for _, account := range a.registry.GetDesignatedAccounts().GetKeepers() {
-		latest := a.getReport(bcrv1.DaemonRole_DAEMON_ROLE_KEEPER, account)
-		members = append(members, &bcrv1.LinkMember{Name: account, Problem: cmp.Or(a.describeSilence("heartbeat", latest.receivedAt), latest.problem)})
-	}
-	link := newLink(keepersLink, members, 1)
-	if problem, hasAdvanced := a.describeOverdueSeries(); problem != "" {
-		markFailed(link, "New blocks are not covered, because %s.", problem)
-	} else if !a.coversDefaultPolicy() {
-		markFailed(link, "New blocks are not covered, because the active series lack terms of %s: see bcr series add.", policy.NeverLiquidated)
-	} else if index := slices.IndexFunc(a.series, func(series *bcrv1.Series) bool { return series.LostHeight != nil }); index >= 0 {
-		markFailed(link, "Retired series %s has a gap from height %d that no keeper repairs: see bcr series list.",
-			a.series[index].GetDefinition().GetName(), a.series[index].GetLostHeight())
-	} else if hasAdvanced && isFailed(link) {
-		link.State, link.Detail = bcrv1.LinkState_LINK_STATE_DEGRADED, "A series advances, but no designated keeper reports that it is ready."
-	}
-	return link
-}
-
-// describeOverdueSweep returns "" unless watcher has yet to pass an open claim that was sealed overdueAge ago.
-func (a assessment) describeOverdueSweep(watcher *bcrv1.WatcherProgress) string {
-	if dueIndex := a.due.lastSealIndex; a.oldestOpenIndex != 0 && a.oldestOpenIndex <= dueIndex && watcher.GetCommitIndex() < dueIndex {
-		return fmt.Sprintf("it has not passed the claim at commit index %d, which was sealed over %v ago", dueIndex, overdueAge)
-	}
-	return ""
-}
-
-// describeWatcherSilence also accepts an advancing watermark as a heartbeat.
-func (a assessment) describeWatcherSilence(watcher *bcrv1.WatcherProgress) string {
-	if slices.ContainsFunc(a.due.registry.GetDesignatedWatchers(), func(earlier *bcrv1.WatcherProgress) bool {
-		return earlier.GetWatcher() == watcher.GetWatcher() && earlier.GetCommitIndex() < watcher.GetCommitIndex()
-	}) {
-		return ""
-	}
-	return a.describeSilence("heartbeat", a.getReport(bcrv1.DaemonRole_DAEMON_ROLE_WATCHER, watcher.GetWatcher()).receivedAt)
-}
-
-// assessIndexes reports the designated watchers' indexes. A keeper does without its index.
-func (a assessment) assessIndexes() *bcrv1.Link {
-	var members []*bcrv1.LinkMember
-	var unknownCount uint32
-	for _, watcher := range a.registry.GetDesignatedWatchers() {
-		problem := a.getReport(bcrv1.DaemonRole_DAEMON_ROLE_WATCHER, watcher.GetWatcher()).indexProblem
-		if a.describeWatcherSilence(watcher) != "" {
-			problem = "unknown, because its watcher sends no heartbeat"
-			unknownCount++
-		}
-		members = append(members, &bcrv1.LinkMember{Name: watcher.GetWatcher(), Problem: problem})
-	}
-	link := newLink(indexesLink, members, a.registry.GetSweepThreshold())
-	if isFailed(link) && link.GetHealthyCount()+unknownCount >= link.GetRequiredCount() {
-		link.State = bcrv1.LinkState_LINK_STATE_DEGRADED // The silent watchers are the cause.
-	}
-	return link
-}
-
-func (a assessment) assessWatchers() *bcrv1.Link {
-	var members []*bcrv1.LinkMember
-	for _, watcher := range a.registry.GetDesignatedWatchers() {
-		latest := a.getReport(bcrv1.DaemonRole_DAEMON_ROLE_WATCHER, watcher.GetWatcher())
-		problem := cmp.Or(a.describeWatcherSilence(watcher), latest.problem, latest.indexProblem, a.describeOverdueSweep(watcher))
-		members = append(members, &bcrv1.LinkMember{Name: watcher.GetWatcher(), Problem: problem})
-	}
-	link := newLink(watchersLink, members, a.registry.GetSweepThreshold())
-	if link.GetRequiredCount() == 0 {
-		link.State, link.Detail = bcrv1.LinkState_LINK_STATE_DEGRADED, "The sweep threshold is 0, so claims count even if no watcher has checked them."
 	}
 	return link
 }
