@@ -24,7 +24,7 @@ Each test runs on injected time. No fix was attempted.
 |---|---|---|---|
 | Late `NO_QUORUM` | A replica checks its quorum before an upload and while it is queued, but not while it arrives. On real processes, `admitted-upload-delays-no-quorum` had no answer 8 s after two of three replicas were killed. | An answer during an HTTP/1.1 upload closes the connection, so the sender may see an unknown outcome instead of a refusal. A short outage would also discard every upload in progress. | `TestKnownIssueAdmittedUploadDelaysNoQuorum` |
 | A queued last attempt | The Go client has one attempt at a time, and asks the replica to keep the last one queued. | Leaving the queue gives up the position that keeps newer claims from starving this one. A fix needs concurrent attempts on several replicas. | `TestKnownIssueQueuedLastAttemptDoesNotFailOver` |
-| Refused claims wait behind newer ones | A replica keeps nothing about a small claim that it has refused. | A position needs memory for each refused claim, or a new field in the API. | `TestKnownIssueRefusedClaimWaitsBehindNewerClaims` |
+| Refused claims wait behind newer ones | A replica keeps nothing about a small claim that it has refused. | A position needs memory for each refused claim, or a new field in the API. | None: a claim now states its age (79bb7890) |
 
 A paused replica, or one without power, cannot answer in time either.
 

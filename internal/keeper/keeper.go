@@ -56,6 +56,8 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
+// keeper is what the workers of all series share. followSeries gives each of them the same immutable snapshot. Nothing here
+// records which ranges are claimed, because only the registry knows that.
 type keeper struct {
 	Config
 	account       common.Address

@@ -55,7 +55,8 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// Watcher is one account's sweep of a registry.
+// Watcher is one account's sweep of a registry. It holds what outlives a registry epoch. The claims and watermarks belong to the
+// two sweepers of runEpoch, which a new epoch replaces, because its sequences and commit indexes may name other claims.
 type Watcher struct {
 	Config
 	metrics              watcherMetrics

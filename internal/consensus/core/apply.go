@@ -12,7 +12,10 @@ import (
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 )
 
-// state tracks the state machine.
+// state tracks the state machine, whose calls run as jobs on WorkerState, at most one at a time.
+//
+// applied and membership are those of the last job that succeeded. A job changes its own batch, and finishApply adopts that on the
+// core's goroutine before it resolves proposals and releases reads. So a caller gets a result only once the state has it.
 type state struct {
 	core *Core
 

@@ -56,6 +56,8 @@ type forward struct {
 	proposals []*proposal
 }
 
+// proposals holds this replica's unresolved proposals. Each is in byID and ordered, counts in bytes, and either is in unsent or
+// has a forward. Only resolveProposal removes one from byID and bytes, so its done runs exactly once.
 type proposals struct {
 	core *Core
 

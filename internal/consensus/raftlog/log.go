@@ -28,9 +28,12 @@ type State struct {
 }
 
 // Log is a Raft log in memory. It belongs to one goroutine. Slices that it returns are never modified.
+//
+// It holds the consecutive entries after base, and base.Index <= CommitIndex <= the last index. It does not know what is
+// durable: it tracks only what its records contain, and the replay of all of those, in order, gives the log at the last TakeRecord.
 type Log struct {
 	State
-	// CommitIndex lies between the base and the last index. A change of it alone causes no write.
+	// A change of CommitIndex alone causes no write.
 	CommitIndex uint64
 	// TailUncertain is true from the moment the last record is found unreadable until recovery ends. A torn write
 	// cannot be told from damage to a record that was acknowledged. A change of it alone causes no write.

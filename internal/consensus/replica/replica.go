@@ -94,7 +94,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Replica is a running replica.
+// Replica is a running replica. Other goroutines reach its core only through postEvent, and read its status only from
+// published, which the event loop updates after each Flush. A timer expires that status if the loop stops running.
 type Replica struct {
 	config      Config
 	core        *core.Core // owned by the event loop

@@ -24,6 +24,9 @@ const (
 )
 
 // Download is a snapshot in transit. It implements core.Snapshot.
+//
+// The stream interleaves chunks of the state with the log that follows it. The state passes through a bounded queue to its
+// reader, while the log accumulates in spool. The first error ends the stream, and reaches the reader after the queued chunks.
 type Download struct {
 	ctx                   context.Context
 	receiver              *Receiver

@@ -39,6 +39,9 @@ type peerTransport interface {
 }
 
 // replicaSet tracks the members of the cluster, and which of them accept batches. It is safe for concurrent use.
+//
+// Each member has one poller, which adds it to ready after an answer and removes it after a failure. Any replica may lag, so a
+// status replaces latest only if it has a higher commit index or another registry epoch, and followStatus accepts it.
 type replicaSet struct {
 	transport    peerTransport
 	followStatus func(previous, next *sealingpb.ReplicaStatus) (isAccepted bool)

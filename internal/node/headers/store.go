@@ -44,6 +44,9 @@ type Config struct {
 }
 
 // Store is one replica's header table. It is safe for concurrent use.
+//
+// A lookup goes through an immutable View, and trusts only the entry's checksum. chunks merely tells the workers what is left
+// to verify, so it starts empty after Open, and its counts return to 0 at each unfreeze.
 type Store struct {
 	config         Config
 	sources        *client.SourceSet

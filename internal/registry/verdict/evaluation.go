@@ -61,6 +61,9 @@ type evaluationBuffers struct {
 var bufferPool = sync.Pool{New: func() any { return new(evaluationBuffers) }}
 
 // evaluation applies one policy to one wallet after another. One goroutine owns it, and must call releaseResources.
+//
+// All wallets see one view and one head. For each, findEvent selects it in reader, and loadSpans then makes it the subject of
+// searches. recordWork bounds the time between yields, and reserveSpans the memory, however many claims the wallet has.
 type evaluation struct {
 	*Evaluator
 	*evaluationBuffers

@@ -67,6 +67,9 @@ type Config struct {
 func (c *Config) getProtocolName() string { return fmt.Sprintf("bcr-peer/3.%d", c.RulesVersion) }
 
 // Transport is a replica's endpoint. It is safe for concurrent use.
+//
+// Send and Call repeat nothing, and wait for no reconnection: a message arrives at most once, and only ErrNotSent shows that a
+// call did not run. Close cancels ctx under mutex, so no peer starts goroutines after it has begun to wait for them.
 type Transport struct {
 	config     Config
 	serverTLS  *tls.Config
