@@ -337,6 +337,21 @@ func TestPinnedChainCannotBeRemovedOrReplaced(t *testing.T) {
 	})
 }
 
+func TestOfflineRequirementsHaveEachChainsOwnPolicy(t *testing.T) {
+	runWithChains(t, func(t *testing.T, d *fakeDeployment) {
+		required, err := policy.LoadRequirements(policy.NeverLiquidated)
+		require.NoError(t, err)
+		requirements, err := client.BuildCertificateRequirements(d.chains, required)
+		require.NoError(t, err)
+		require.Len(t, requirements, 2)
+		require.NotEqual(t, requirements[0].PolicyHash, requirements[1].PolicyHash)
+		for i, chain := range []policy.Chain{policy.Mainnet, policy.Base} {
+			versions := chain.ListVersions(policy.NeverLiquidated)
+			require.Equal(t, d.chains[i].Genesis.BuildRequirements(versions[len(versions)-1].ToCertified()), requirements[i])
+		}
+	})
+}
+
 // combinedSubscriber keeps what a follower's output and cursor file would.
 type combinedSubscriber struct {
 	cursor     uint64
