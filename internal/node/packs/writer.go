@@ -39,6 +39,9 @@ type WriterConfig struct {
 }
 
 // Writer makes new packs durable. It is safe for concurrent use.
+//
+// It does the I/O, and packcore makes the decisions under mutex. A pack that the archive has not taken within archiveTimeout goes
+// to the replicas, as does every pack of series claims, so an outage of the archive refuses nothing.
 type Writer struct {
 	config  WriterConfig
 	getTime func() time.Duration
