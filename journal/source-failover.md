@@ -35,4 +35,5 @@ Endpoint selection was counted six times in Go. Reading them again gave:
 | Gateways; a shard's calls of other shards | They already used the replicas' and the sources' code. |
 | The failover between replicas | Kept. A write must not overlap with its repetition, so it probes a silent replica instead of hedging, and it tracks whether an attempt may have been applied. |
 | The order of replicas, and that of sources | Kept apart. Replicas are equals, and one is avoided for a fixed 2 s. Sources are a ranking of trust, with a demotion that doubles. One type would be a switch between the two. |
+| A gateway's choice of a replica | Kept. It uses the peer transport, learns readiness and the leader from its polls, and shares only the rule for a slow replica (`outlier`) with the client. |
 | A watcher's indexes, and a certificate's signers | They select nothing: all indexes are asked, and a majority of the signers. |

@@ -21,3 +21,21 @@ These are the lines of Go files, with comments and blank lines and without gener
 
 **The source grew by a third, although the aim was to leave less to read.** It gained 44,883 lines and lost 13,065 (`git diff -M --shortstat`), which include lines that moved between files. The tests gained 19,885 and lost 3,061.
 The last column names only the larger deletions.
+
+## What could still be deleted
+
+The guess was that so much new code had left thousands of dead or repeated lines. Five searches found about 55.
+
+| Search | Result |
+|---|---|
+| `deadcode`, with and without `-test` | Eight functions. Three wrappers that only tests called are gone. Five are public API, and the one without a test now has one. |
+| Names and struct fields that the source never reads or never sets, by the type checker | The outcome of each source's last head challenge, which no link or metric read; two getters, two configuration fields and one more wrapper. All are gone. |
+| Runs of 55 or more tokens that differ only in local names | 47. The longest is the four signing methods of a claim, a transfer and a watermark, which have one line each. The two loaders of genesis files are merged. |
+| Protobuf fields, TypeScript exports, scripts and workloads without a user | None |
+| Metrics and flags that no page or test names | 18 metrics and 13 flags. They stay, because their help text defines them. |
+
+The probing loops of `addresstable` and `hashindex` stay apart, because both are on the path of apply, and a shared one would compare keys through a function value.
+
+The registry's migrations are in `internal/registry/migration`, except for the derivation of indexes in `upgrade.go`, which runs the private transactions of apply so that both give one state.
+An index, an EVM source and a watcher's cursor each migrate in their own package, when they open. One package for all four would import every daemon's storage.
+The branches on a rules version remain in apply, because a replica must replay an earlier log exactly.
