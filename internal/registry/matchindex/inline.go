@@ -1,8 +1,10 @@
 package matchindex
 
 import (
-	"iter"
+	"bytes"
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,30 +21,19 @@ type InlineEvents struct {
 	Events        []ledger.Event
 }
 
-// visitInlineKinds yields the match of each inline event that has a kind of query, with the index of that kind.
-func (x Index) visitInlineKinds(query Query) iter.Seq2[int, Match] {
-	return func(yield func(int, Match) bool) {
-		var key [kindSize]byte
-		for i := range x.Inline.Events {
-			event := &x.Inline.Events[i]
-			index, isQueried := query.findKind(append(append(key[:0], event.Topics[0][:]...), event.Contract[:]...))
-			position := ledger.Position{Height: event.Height, LogIndex: event.LogIndex}
-			if isQueried && !yield(index, Match{Position: position, attestorEpoch: x.Inline.AttestorEpoch, inlineEvent: event}) {
-				return
-			}
-		}
-	}
+// findEventKind is findKind for the kind of event.
+func (q Query) findEventKind(event *ledger.Event) (index int, isQueried bool) {
+	return sort.Find(len(q), func(i int) int {
+		return cmp.Or(bytes.Compare(event.Topics[0][:], q[i].key[:common.HashLength]), bytes.Compare(event.Contract[:], q[i].key[common.HashLength:]))
+	})
 }
 
-// visitInlineMatches yields the inline matches of wallet for query, revoked or not.
-func (x Index) visitInlineMatches(wallet common.Address, query Query) iter.Seq[Match] {
-	return func(yield func(Match) bool) {
-		for index, match := range x.visitInlineKinds(query) {
-			if claim.MatchSubject(match.inlineEvent, wallet)&query[index].slots != 0 && !yield(match) {
-				return
-			}
-		}
-	}
+// matchInlineEvent returns the match of the inline event with eventIndex, revoked or not, and whether query selects it for wallet.
+func (x Index) matchInlineEvent(eventIndex int, wallet common.Address, query Query) (_ Match, isSelected bool) {
+	event := &x.Inline.Events[eventIndex]
+	index, isQueried := query.findEventKind(event)
+	match := Match{Position: ledger.Position{Height: event.Height, LogIndex: event.LogIndex}, attestorEpoch: x.Inline.AttestorEpoch, inlineEvent: event}
+	return match, isQueried && claim.MatchSubject(event, wallet)&query[index].slots != 0
 }
 
 // FindLatest returns the latest unrevoked match of wallet for query at or after firstHeight, or nil. hasRevokedMatch reports at least
@@ -51,9 +42,9 @@ func (x Index) FindLatest(cursor *keyspace.WalletCursor, wallet common.Address, 
 	if x.HasKeys {
 		latest, hasRevokedMatch, err = x.findLatestKey(cursor, wallet, query, firstHeight)
 	}
-	for match := range x.visitInlineMatches(wallet, query) {
-		switch {
-		case match.Position.Height < firstHeight || latest != nil && compareMatches(match, *latest) <= 0:
+	for i := range x.Inline.Events {
+		switch match, isSelected := x.matchInlineEvent(i, wallet, query); {
+		case !isSelected || match.Position.Height < firstHeight || latest != nil && compareMatches(match, *latest) <= 0:
 		case x.isRevoked(match):
 			hasRevokedMatch = true
 		case latest == nil:
@@ -70,9 +61,10 @@ func (x Index) ListMatches(wallet common.Address, query Query, start ledger.Posi
 	if x.HasKeys {
 		matches, err = x.listKeys(wallet, query, start, throughHeight, maxCount)
 	}
-	for match := range x.visitInlineMatches(wallet, query) {
+	for i := range x.Inline.Events {
+		match, isSelected := x.matchInlineEvent(i, wallet, query)
 		index, hasKey := slices.BinarySearchFunc(matches, match, compareMatches)
-		if !hasKey && !x.isRevoked(match) && compareMatches(match, Match{Position: start}) >= 0 && match.Position.Height <= throughHeight {
+		if isSelected && !hasKey && !x.isRevoked(match) && compareMatches(match, Match{Position: start}) >= 0 && match.Position.Height <= throughHeight {
 			matches = slices.Insert(matches, index, match)
 		}
 	}
@@ -86,11 +78,11 @@ func (x Index) NarrowQuery(cursor *keyspace.WalletCursor, wallet common.Address,
 	if x.HasKeys {
 		narrowed, err = x.narrowToKeys(cursor, wallet, query)
 	}
-	for queryIndex := range x.visitInlineKinds(query) {
-		kind := query[queryIndex]
-		if index, hasKey := narrowed.findKind(kind.key); !hasKey {
-			kind.isRetained = true
-			narrowed = slices.Insert(narrowed, index, kind)
+	for i := range x.Inline.Events {
+		queryIndex, isQueried := query.findEventKind(&x.Inline.Events[i])
+		if index, hasKey := narrowed.findEventKind(&x.Inline.Events[i]); isQueried && !hasKey {
+			narrowed = slices.Insert(narrowed, index, query[queryIndex])
+			narrowed[index].isRetained = true
 		}
 	}
 	return narrowed, err
