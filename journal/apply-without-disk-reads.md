@@ -100,3 +100,66 @@ A replica now sets a soft limit of 3 GiB, which rises if the live heap exceeds t
 - 100,000 verdicts a second beside claims were not measured. One replica that shared three cores with its client answered 52,800 single verdicts a second without claims, in one run.
 - A third of the time of a verdict on a wallet with one claim is two `pread` calls for its node. Mapping the files would turn a read error into a signal.
 - Overlapping claims whose packs are only in the archive stay pending in the proven set, so a query reads the positions of each.
+
+## The whole book's cost
+
+### Problem
+
+On separate machines, apply took [10.5 to 15 µs a claim](whole-book-with-packs.md#what-stands-in-the-way-1), 17 on a replica that had just started, and 28 on a host that withheld half of its time.
+Its speed bounds a catch-up, and the slowest replicas set the cluster's pace.
+
+I had suspected the fixed cost of a batch. But a loaded replica applied 280 to 1,400 claims in one call. The benchmark flattered in other ways: the subject bonded its own claim, which is one row and not two, a claim with members had
+two small events and not five, and nothing read beside it. With those, it writes the real 1,170 bytes of log, and its 35 µs of CPU time in all are near the 37 of the table above. Its serial time is still half of a real replica's wall time.
+
+### Result
+
+`go test ./internal/registry -run '^$' -bench 'Apply$/(book|reads|restart)' -benchtime 1x -retained 0 -measured 2000000`, on 4 cores of a machine at a load average of 45 to 60. Three alternating runs, in µs a claim:
+
+| | Before | After |
+|---|---|---|
+| Serial; wall | 6.8 to 7.5; 7.8 to 8.3 | **4.1 to 4.4**; 4.5 to 4.9 |
+| Background | 23.9 to 29.0 | **12.0 to 12.5** |
+| A fifth of the checks and verdicts | 6.3 to 7.2 | 3.3 to 3.5 |
+| One verdict on a recent claim; a proposer's check | 20 to 38; 8.8 to 16.6 | 8.3 to 10.9; 8.3 to 8.9 |
+| The first window after a start: serial; wall | 7.1 to 9.1; 8.6 to 10.5 | 4.5 to 5.2; 6.3 to 6.5 |
+| Its longest Apply, ms; the opening of the state, s | 60 to 77; 1.6 to 2.5 | **264 to 298**; 1.4 to 1.7 |
+| Bytes written; peak memory, MiB | 2,610 to 2,630; 2,690 to 2,730 | 1,650; 2,180 to 2,190 |
+
+At a lower load, the serial time went from 5.7 to between 3.3 and 3.7. The prototype's 2.7 had no events, refutations or index by address.
+
+### Each change
+
+One run before and one after, unless it says otherwise. Equal runs differed by up to 15%, so the small gains are uncertain.
+
+| Change | Gain by itself |
+|---|---|
+| [Shorter seals](log-size.md), whose forms the state keeps | 190 fewer bytes written. Their effect on the times was not measured alone. |
+| **A wallet's first node holds that claim's events,** in place of a key in Pebble for each, and a value. Readers merge them with the keys of later claims. | Against the final code without it: background 18.7 to 12.2, a verdict 28 to 10, 780 fewer bytes written. The keys lie at random positions, so each compaction rewrote their whole table. |
+| A fold prefetches its rows and slots; the tables are in huge pages | Background 12.3 to 9.8, serial 5.4 to 5.0. Huge pages alone: 11.1 to 9.8, and 5.5 to 5.0. They were rejected above, for a gain of 5%. |
+| The address cache grows fourfold, and is written before it is read | Not timed alone. It reaches its full size at 1.3M rows, so the book's 2M accounts need no growth under load. That growth had been 4.9 s of page faults on a returning replica. |
+| **Other goroutines append and index the claims,** 512 at a time. With it: the last two rows and the filter id are remembered, and the commit encodes the change log. | Serial 5.0 to 3.6, for 1.4 more in the background. The three small changes were 0.1 of that. |
+| A start loads the terms of the open claims on all cores | After a start: serial 4.9 to 3.7, wall 5.7 to 4.9. The first Apply waits 0.2 s for it. |
+| The fingerprint of the genesis is computed while the state opens; a start counts only the rows that decide the cache's size | Not timed alone. The first had been 0.5 s of CPU time. |
+| A commit of up to about 35 claims runs on the apply thread, and not only one of 8 | In batches of 10, two runs: wall 21.2 and 15.4 to 7.3 and 9.0; all CPU time 27.7 and 20.6 to 13.0 and 14.8 |
+| Beyond the cache, all cores read the rows of a batch or a tick | With 2.5M addresses for 0.5M slots, two runs: wall 26.7 and 22.0 to 13.6 and 15.1. After a start, 43.8 to 29.0. All CPU time is about the same. |
+| A plan lists open claims only through the wallet's last one | Not timed. A new wallet needs no lookup in the index. |
+
+The appender does not wait for the commit. A replica that catches up applies a claim and its refutation in one transaction, and would else have written the claims between them on the apply thread.
+
+### Rejected, or not built
+
+| Option | Result |
+|---|---|
+| Profile-guided optimization | Serial 3.7 to 4.0, background 11.4 to 10.7: within the noise |
+| Clearing the cache's pages at a start | One core then took the faults that the load spreads over all: 0.34 s |
+| Decoding the seals on another thread | Not built. With sequential reads, decoding is 0.3 µs. |
+| A cache of resolved policies | Not built: 1.2% of a replica, spread over cache misses |
+| Sorted runs of our own for the rows | Not built. Their flushes and compactions are now about 2 µs of 17. |
+| Reusing the files of the Raft log | Not built. Its writes were 3% of a replica, and stale records would complicate the detection of damage. |
+
+### What stands in the way
+
+- **Nothing here has run on separate machines.** If the ratio to the benchmark holds, apply takes 6.5 to 9 µs there, against a target of 6.
+- **The serial profile is flat.** Of 3.6 µs, rows and their prefetch take 1.2, the rest of a tick 0.2, refutations 0.3, the lookup of the id 0.25, encoding the record 0.25, and events 0.2.
+- **A claim still writes three rows to Pebble,** and their change log.
+- **Busy wallets wait for the background.** With a Zipf exponent of 0.8 in batches of 100, the serial time fell from 5.6 to 3.2 µs, but the wall time only from 6.7 to 5.5. Later claims on a wallet still have a key for each event.
