@@ -242,3 +242,8 @@ The leader held the log back for them: 6 s of the first 18, and 18 s of the 40 a
 - While the leader was down, 11% of a replica's time went to the growth of the address cache, nearly all of it in page faults, and 9% to Pebble's compactions.
 - A gateway's batch goes to any replica, which forwards it to the leader.
 - The plan and the omission check each spend 34 ms in a replica.
+
+## Fifth round
+
+**Question.** Apply, the log's seals, the client's calls and the pacing have changed after those profiles. Does each route now reach its target? Two further questions need more processors than one machine has:
+10,000 refutations a second, and a rebuild of 6M claims at 70% of the peak.
