@@ -62,6 +62,18 @@ one host's daemons once. The old daemons gave `CLEAN` beside the new replicas. T
 The old checker failed three rules, as [before](promise-check-apply-and-packs.md#upgrade): a certificate's date (64 times), and two that compare a transfer's fields (3,762 times). The new checker accepts the same
 history in 644,000 checks, except the date of one certificate that the old release issued.
 
+The seal command, the stored state and the client's calls changed after that, so the upgrade was repeated to 72c7750c, with five hosts and two gateways on loopback. One replica was killed before the stop.
+Three were killed three times each as they started, twice before their conversion had finished, and one host's daemons once. The old daemons gave `CLEAN` 5.2 s after the stop.
+
+| Program of a05afb7, running throughout | Result |
+|---|---|
+| Go client, through a gateway and directly | All 5,845 acknowledged claims became final. 65 calls failed, each to a single source that was restarting. |
+| TypeScript client | 29 claims and 198 verified certificates, without an error. Its follower resumed. |
+| CLI | Both CLIs verified the certificates of a wallet and a book from before and after the upgrade, and both audits passed. Backups of both releases restored. |
+| Black-box test, 155,292 operations | The old checker failed the same three rules. The new checker accepts the history in 1,504,513 checks. |
+
+A run before it, to b05d185d, had no other violation but checked less. Its kills came 0.25 s after the start, when the conversion had finished, and the Go program's wallets were below 2^96, so it signed no claim.
+
 ## Recorded runs
 
 Each history was checked by the run, and again by `bcr-harness check`.
