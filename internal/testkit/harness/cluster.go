@@ -149,6 +149,9 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 		SourceDirectory: target.sourceDirectory,
 		NodeArgs:        h.options.NodeArgs,
 		EditCommand: func(name string, command *exec.Cmd) {
+			if sharesProcessors(config) {
+				limitSourceProcessors(name, command)
+			}
 			target.watchers.editCommand(name, command)
 			target.injector.EditCommand(name, command)
 			target.cores.EditCommand(name, command)
@@ -167,7 +170,9 @@ func (h *Harness) startCluster(ctx context.Context, target *cluster, config *wor
 	if target.book != nil {
 		clusterConfig.UsesTLS = true
 		clusterConfig.Balances, clusterConfig.SourceArgs = target.book.ListBalances(), []string{"--blocks", fmt.Sprint(target.book.Chain.BlockCount)}
-		// A source that serves builds its tables for proofs in the background, which would fall into the timed part.
+	}
+	if target.book != nil || sharesProcessors(config) {
+		// A source that serves builds its tables for proofs in the background, which would fall into the timed part, and have only its share of the cores.
 		build := exec.CommandContext(ctx, h.options.Binary, append([]string{"source", "build", "--data-dir", target.sourceDirectory, "--preset", config.Chain}, clusterConfig.SourceArgs...)...)
 		if output, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("build the source: %w: %s", err, output[max(len(output)-maxErrorOutputBytes, 0):])

@@ -66,7 +66,11 @@ func (g *watcherGroup) configureProcesses(config *workload.Workload) error {
 	if config.WatcherFaults.LossyIndex > 0 {
 		g.lossyIndex = httptest.NewUnstartedServer(nil)
 	}
-	g.processorCount = max(1, min(runtime.NumCPU()-config.ReplicaCount*config.CoresPerReplica, config.WatcherCount)/max(1, processCount))
+	coreCount := runtime.NumCPU() - config.ReplicaCount*config.CoresPerReplica
+	if sharesProcessors(config) {
+		coreCount = getProcessorShare()
+	}
+	g.processorCount = max(1, min(coreCount, config.WatcherCount)/max(1, processCount))
 	addresses, err := devnet.FindFreeAddresses(processCount)
 	if err != nil {
 		return err

@@ -169,7 +169,7 @@ func (g *generator) logProgress(ctx context.Context) {
 func (g *generator) sendLoad(ctx context.Context, registry *client.Client) {
 	ctx, cancel := context.WithTimeout(ctx, g.workload.Duration.Duration)
 	defer cancel()
-	startCPUTime := readCPUTime()
+	startCPUTime := ReadCPUTime()
 	settlements := newSettlementTracker()
 	defer load.StartTask(ctx, func(ctx context.Context) { settlements.followRegistry(ctx, registry) })()
 	sealedIndexes, settledIndexes := make(chan int, len(g.records)), make(chan int, len(g.records))
@@ -188,10 +188,11 @@ func (g *generator) sendLoad(ctx context.Context, registry *client.Client) {
 	load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runBorrower(ctx, claimIndexes, sealedIndexes) })
 	close(sealedIndexes)
 	lenders.Wait()
-	g.result.CPUTime = readCPUTime() - startCPUTime
+	g.result.CPUTime = ReadCPUTime() - startCPUTime
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time of this process.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
