@@ -20,7 +20,7 @@ const (
 	evidenceDelayFactor = 10
 	// maxBackupRefutations is the largest concurrency of a watcher's backup refutations.
 	maxBackupRefutations = 32
-	// maxBackupPause, the longest delay and a refutation together take under 2 s.
+	// maxBackupPause, the longest delay and a refutation together take under 2 s, unless getExtraDelay has grown because refutations are slow.
 	maxBackupPause = 600 * time.Millisecond
 	// A watcher's delay grows by attemptDurationFactor times the mean duration of its own attempts, up to maxBackupPause.
 	// Each attempt has a weight of 1/attemptSampleCount in that mean, which expires attemptDurationLifetime after the latest.
