@@ -178,3 +178,20 @@ those four cores, failed: it had copied 2,290 of 6,153 MiB at its timeout, and v
 - `TestKnownIssueDamagedStatesDoNotRepairEachOther` keeps its assertions. Its last 5 s only let the stores reopen for the cleanup.
 - `TestLeaderWithSaturatedLinkHandsOverAlthoughItCreditsTheClock` has the known issue's scenario and its limit of 2 s, and passed 150 new seeds.
 - `TestIncompleteLogAheadOfEveryStoredStateIsDiscarded` has the known issue's scenario, and adds a write.
+
+## Two restarts in the model
+
+A model that had written neither returned to the search that had not finished. Most states were histories in which no violation was possible any longer, so two rules now end those. Five replicas, a suspended start, one campaign and two restarts:
+
+| Change | States without a further entry | With one |
+|---|---|---|
+| None | Unfinished after 100 s | Unfinished |
+| End a history once no campaign can start, and the candidates have every entry that can still commit | 10,684,738 | Not run |
+| Ignore a candidate that more voters must refuse than the remaining restarts can change | 3,615,499 | 89,900,195 |
+| Let a restarted or recovered witness answer an earlier first probe, with its lower term | 3,972,123 | **97,402,373**, in 332 s on four cores |
+
+None has a violation. The last row closes the gap that the first review named. The same bounds without a suspension now take 4,167,689 states instead of 94,700,370, and without the second round of the fence that search finds its
+[bug](bug-second-lost-disk-undoes-a-recovery.md) in 1.5 s instead of 28. `TestPrunedStatesReachNoViolation` follows every ended history of two small models with a planted bug.
+The state counts of the earlier table precede these rules.
+
+Two further entries, or two campaigns with two restarts, remain unsearched. The latter needs the rule on votes, which the model lacks.
