@@ -27,6 +27,9 @@ type scheduler struct {
 	parent *scheduler
 	// capacity is the sum of idleCount and the workers in use.
 	capacity int
+	// hasLowPriority makes a long task yield its processor before each further slice, while it holds its worker. Otherwise such tasks pass
+	// one processor among themselves, and each message of a read waits for up to 10 ms. See journal/overload.md.
+	hasLowPriority bool
 }
 
 // waiter is a queued task. scheduler.mutex guards it.

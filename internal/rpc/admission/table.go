@@ -231,5 +231,6 @@ func newWorkers() [workerGroupCount]*scheduler {
 		smallMessageWorkers:      newScheduler(processorCount),
 	}
 	workers[bulkReadWorkers].parent = workers[bulkWorkers]
+	workers[bulkWorkers].hasLowPriority, workers[bulkReadWorkers].hasLowPriority = true, true
 	return workers
 }
