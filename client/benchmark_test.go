@@ -80,8 +80,7 @@ func answerStubCall(method string) proto.Message {
 	case "GetRegistry":
 		return &bcrv1.GetRegistryResponse{RegistryId: common.Hash{1}.Hex(), RegistryEpoch: 1, Checkpoint: &bcrv1.Checkpoint{AttestorEpoch: 1}}
 	}
-	planned := &bcrv1.PlannedRange{ThroughHeight: 9, RequiredMembers: &bcrv1.ListRequiredMembersResponse{EventCount: new(uint32(0)), EventVersion: 1}}
-	return &bcrv1.PlanClaimsResponse{Ranges: []*bcrv1.PlannedRange{planned}, ThroughHeight: 9, WindowMs: 1000, Context: &bcrv1.SigningContext{
+	return &bcrv1.PlanClaimsResponse{Ranges: []*bcrv1.PlannedRange{{ThroughHeight: 9}}, ThroughHeight: 9, WindowMs: 1000, Context: &bcrv1.SigningContext{
 		RegistryId: common.Hash{1}.Hex(), RegistryEpoch: 1, SourceId: common.Hash{2}.Hex(), CheckpointEpoch: 1, AttestorEpoch: 1, Limits: claim.DefaultLimits().ToProto(),
 	}}
 }

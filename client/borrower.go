@@ -75,9 +75,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 // claimPlannedRanges is one attempt of ClaimHistory. It sets the ThroughHeight of history for the next.
 func (a *Account) claimPlannedRanges(ctx context.Context, sources *SourceSet, history *History) ([]*bcrv1.SubmitClaimResponse, error) {
 	startTime := time.Now()
-	request := history.newPlanRequest(a.formattedAddress)
-	request.ListsRequiredMembers = !history.MayOmitProvenEvents
-	plan, err := a.client.PlanClaims(ctx, request)
+	plan, err := a.client.PlanClaims(ctx, history.newPlanRequest(a.formattedAddress))
 	if history.planDuration != nil {
 		*history.planDuration = time.Since(startTime)
 	}
@@ -100,9 +98,6 @@ func (a *Account) claimPlannedRanges(ctx context.Context, sources *SourceSet, hi
 	for _, planned := range plan.GetRanges() {
 		scope := claim.Scope{
 			SourceID: sourceID, FromHeight: planned.GetFromHeight(), ThroughHeight: planned.GetThroughHeight(), Subject: &history.Wallet, Filter: history.Filter,
-		}
-		if listed := planned.GetRequiredMembers(); listed != nil {
-			run.waitForEarlyRead = func() (requiredMembers, error) { return decodeRequiredMembers(listed, startTime), nil }
 		}
 		if err := run.claimScope(ctx, scope, planned.GetMinMemberCount()); err != nil {
 			return run.seals, err
@@ -155,7 +150,7 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) (cove
 // members and its own bond. On an error it also returns the claims that it has sealed.
 //
 // The source chooses only the members and where the range is split. A source that omits an event costs the
-// account its bond, unless the registry holds that event of the scope's subject: such a claim is not sealed.
+// account its bond, unless the registry holds that event of the scope's subject: such a claim is not signed.
 func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
 	if err := scope.Validate(); err != nil {
 		return nil, err
@@ -167,9 +162,6 @@ func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServ
 		return nil, err
 	}
 	run := claimRun{Account: a, sources: AsSourceSet(source), signing: signing, windowMs: windowMs, getBond: func(int) uint64 { return bond }}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	run.waitForEarlyRead = a.client.startRequiredMembersRead(ctx, scope)
 	err = run.claimScope(ctx, scope, 0)
 	return run.seals, err
 }

@@ -26,9 +26,7 @@ type claimRun struct {
 	mayOmitProvenEvents bool
 	// firstUnseenSequence, unless 0, makes the next seal conditional.
 	firstUnseenSequence uint64
-	// waitForEarlyRead, unless nil, returns the required members of the first claim, whose read does not wait for the source.
-	waitForEarlyRead func() (requiredMembers, error)
-	seals            []*bcrv1.SubmitClaimResponse
+	seals               []*bcrv1.SubmitClaimResponse
 }
 
 // claimScope seals claims over adjacent ranges that cover scope. It returns ErrRenewalDeferred instead if the first would have
@@ -61,19 +59,21 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 		if err != nil {
 			return nil, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
 		}
-		statement.Bond = r.getBond(claim.ProvenMembers(provenMembers).GetMembersSize())
-		seal, err := r.sealUnlessIncomplete(ctx, checkSize(&statement), &submission{
-			statement: statement, provenMembers: provenMembers, signing: r.signing, mayOmitProvenEvents: r.mayOmitProvenEvents,
-			firstUnseenSequence: r.firstUnseenSequence,
-		})
-		if errors.Is(err, errOmission) {
+		hasOmission := false
+		if !r.mayOmitProvenEvents {
+			hasOmission, err = r.client.detectOmission(ctx, &statement.Scope, provenMembers)
+		}
+		if hasOmission {
 			// The next source may split scope at another height, so all of its events are required.
-			var required requiredMembers
-			if required, err = r.client.readRequiredMembers(ctx, &scope); err == nil {
-				requiredPositions = required.positions
+			if requiredPositions, err = r.client.listRequiredMembers(ctx, &scope); err == nil {
 				continue
 			}
 		}
+		if err := cmp.Or(err, checkSize(&statement)); err != nil {
+			return nil, err
+		}
+		statement.Bond = r.getBond(claim.ProvenMembers(provenMembers).GetMembersSize())
+		seal, err := r.signAndSeal(ctx, submission{statement, provenMembers, r.signing, r.mayOmitProvenEvents, r.firstUnseenSequence})
 		if IsProofRefusal(err) {
 			prover.ReportWrongAnswer()
 			if refusalCount++; refusalCount < len(r.sources.sources) {
@@ -88,40 +88,6 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 		}
 		return &statement, nil
 	}
-}
-
-// sealUnlessIncomplete returns errOmission if prepared lacks an event that the registry holds, and else sizeErr if that is not nil.
-func (r *claimRun) sealUnlessIncomplete(ctx context.Context, sizeErr error, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
-	if err := cmp.Or(r.checkMembers(ctx, prepared), sizeErr); err != nil {
-		return nil, err
-	}
-	seal, err := r.signAndSeal(ctx, prepared)
-	if apierror.ReasonOf(err) != apierror.EventsChanged {
-		return seal, err
-	}
-	// The resend has no event version, which on a busy wallet could be outdated every time.
-	if err := r.checkMembers(ctx, prepared); err != nil {
-		return nil, err
-	}
-	return r.client.sealSignedClaim(ctx, prepared)
-}
-
-// checkMembers returns errOmission if prepared lacks an event that the registry holds. It sets the event version of prepared, to 0 unless
-// it has used the early read.
-func (r *claimRun) checkMembers(ctx context.Context, prepared *submission) (err error) {
-	var early requiredMembers
-	if waitForEarlyRead := r.waitForEarlyRead; waitForEarlyRead != nil {
-		r.waitForEarlyRead = nil
-		early, err = waitForEarlyRead()
-	}
-	if prepared.eventVersion = 0; err != nil || r.mayOmitProvenEvents {
-		return err
-	}
-	if !early.canProtectClaim(prepared) {
-		return r.client.checkOmission(ctx, prepared)
-	}
-	prepared.eventVersion = early.eventVersion
-	return early.checkOmission(prepared)
 }
 
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits

@@ -33,9 +33,7 @@ func (r *historyRecorder) ListRequiredMembers(_ context.Context, request *bcrv1.
 	defer r.mutex.Unlock()
 	r.ranges = append(r.ranges, [2]uint64{fromHeight, throughHeight})
 	isOutside := func(height uint64) bool { return height < fromHeight || height > throughHeight }
-	response := newRequiredMembers(slices.DeleteFunc(slices.Clone(r.eventHeights), isOutside)...)
-	response.EventVersion = 1
-	return response, nil
+	return newRequiredMembers(slices.DeleteFunc(slices.Clone(r.eventHeights), isOutside)...), nil
 }
 
 func (r *historyRecorder) listRanges() [][2]uint64 {
@@ -58,13 +56,13 @@ func (r *historyRecorder) claimWalletScope(t *testing.T, source bcrv1connect.Sou
 	return len(seals), err
 }
 
-func TestClaimScopeReadsTheRequiredMembersOnceForEachClaim(t *testing.T) {
+func TestClaimScopeReadsTheHistoryOfEachHeightOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		source   bcrv1connect.SourceServiceClient
 		expected [][2]uint64
 	}{
 		"one claim":   {omittingSource{}, [][2]uint64{{0, 2}}},
-		"split range": {splittingSource{memberCount: 5001}, [][2]uint64{{0, 2}, {1, 1}, {2, 2}}},
+		"split range": {splittingSource{memberCount: 5001}, [][2]uint64{{0, 0}, {1, 1}, {2, 2}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			replica := new(historyRecorder)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -88,7 +89,15 @@ func (s delayedSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareC
 func TestClaimHistoryChecksAnEventProvenDuringTheSourceCall(t *testing.T) {
 	t.Parallel()
 	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1})
-	account := client.NewAccount(devnettest.NewClient(t, cluster), devnettest.LoadFundedKey(t, cluster))
+	// Whoever sees a signed claim can have it sealed, so a refusal by the registry would come too late.
+	forbidSubmissions := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			assert.IsNotType(t, &bcrv1.SubmitClaimRequest{}, request.Any())
+			return next(ctx, request)
+		}
+	})
+	registry := newClient(t, client.Config{ReplicaURLs: cluster.ListClientURLs(), Interceptors: []connect.Interceptor{forbidSubmissions}})
+	account := client.NewAccount(registry, devnettest.LoadFundedKey(t, cluster))
 	sources, sourcesErr := client.NewSources([]string{cluster.SourceURL}, "")
 	builtin, policyErr := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, cmp.Or(sourcesErr, policyErr))

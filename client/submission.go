@@ -2,9 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/claim"
@@ -20,10 +17,6 @@ type submission struct {
 	signing             signingContext
 	mayOmitProvenEvents bool
 	firstUnseenSequence uint64
-	eventVersion        uint32
-	// signAndSeal sets these two, with the statement's Authorization.
-	id        common.Hash
-	signature claim.Signature
 }
 
 // SubmitClaim fills in the statement's Authorization, signs the statement and has it sealed. The caller vouches for its
@@ -33,10 +26,10 @@ func (a *Account) SubmitClaim(ctx context.Context, statement claim.Claim, proven
 	if err != nil {
 		return nil, err
 	}
-	return a.signAndSeal(ctx, &submission{statement: statement, provenMembers: provenMembers, signing: signing, mayOmitProvenEvents: true})
+	return a.signAndSeal(ctx, submission{statement: statement, provenMembers: provenMembers, signing: signing, mayOmitProvenEvents: true})
 }
 
-func (a *Account) signAndSeal(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
+func (a *Account) signAndSeal(ctx context.Context, prepared submission) (*bcrv1.SubmitClaimResponse, error) {
 	var err error
 	if prepared.statement.Authorization, err = a.newAuthorization(ctx, prepared.signing); err != nil {
 		return nil, err
@@ -46,32 +39,29 @@ func (a *Account) signAndSeal(ctx context.Context, prepared *submission) (*bcrv1
 		return nil, apierror.New(apierror.WrongEpoch,
 			"the claim was prepared in registry epoch %d, and a restore has begun epoch %d: prepare it again", preparedEpoch, epoch)
 	}
-	prepared.id = prepared.statement.ID()
-	if prepared.signature, err = eip712.Sign(prepared.id, a.key); err != nil {
+	id := prepared.statement.ID()
+	signature, err := eip712.Sign(id, a.key)
+	if err != nil {
 		return nil, err
 	}
-	return a.client.sealSignedClaim(ctx, prepared)
-}
-
-func (c *Client) sealSignedClaim(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
 	sendCount := 0
-	return sendUntilKnown(ctx, "claim "+prepared.id.Hex(), func() (*bcrv1.SubmitClaimResponse, error) {
+	return sendUntilKnown(ctx, "claim "+id.Hex(), func() (*bcrv1.SubmitClaimResponse, error) {
 		if sendCount++; sendCount > 1 && !prepared.mayOmitProvenEvents {
-			if err := c.checkResend(ctx, prepared); err != nil {
+			if err := a.client.checkResend(ctx, &prepared); err != nil {
 				return nil, err
 			}
 		}
-		return c.submitUnlessUnfrozen(ctx, prepared)
+		return a.client.submitUnlessUnfrozen(ctx, &prepared, claim.Signature(signature).Hex())
 	})
 }
 
 // submitUnlessUnfrozen binds the claim to an attestor epoch. It follows a rotation, which replaces no block, but no unfreeze.
-func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission) (*bcrv1.SubmitClaimResponse, error) {
+func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission, signature string) (*bcrv1.SubmitClaimResponse, error) {
 	preparedEpoch := prepared.signing.GetAttestorEpoch()
 	for checkpointEpoch := prepared.signing.GetCheckpointEpoch(); ; {
 		seal, refusal := c.SubmitClaim(ctx, &bcrv1.SubmitClaimRequest{
-			Claim: prepared.statement.ToEncodedProto(), Signature: prepared.signature.Hex(), ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
-			FirstUnseenSequence: prepared.firstUnseenSequence, EventVersion: prepared.eventVersion,
+			Claim: prepared.statement.ToEncodedProto(), Signature: signature, ProvenMembers: prepared.provenMembers, AttestorEpoch: checkpointEpoch,
+			FirstUnseenSequence: prepared.firstUnseenSequence,
 		})
 		if apierror.ReasonOf(refusal) != apierror.FailedPrecondition {
 			return seal, refusal
@@ -87,11 +77,11 @@ func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission)
 // checkResend returns an error if the claim is not sealed, and omits an event that was proven after its signature. No error
 // is conclusive, because an earlier attempt may still be in flight.
 func (c *Client) checkResend(ctx context.Context, prepared *submission) error {
-	err := c.checkOmission(ctx, prepared)
-	if errors.Is(err, errOmission) {
-		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.id.Hex()})
+	hasOmission, err := c.detectOmission(ctx, &prepared.statement.Scope, prepared.provenMembers)
+	if hasOmission {
+		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.statement.ID().Hex()})
 		if apierror.ReasonOf(err) == apierror.NotFound {
-			return apierror.New(apierror.FailedPrecondition, "%v, so it was not resent", errOmission)
+			return apierror.New(apierror.FailedPrecondition, "the claim omits an event which the registry already holds, so it was not resent")
 		}
 	}
 	if err != nil && !apierror.IsRetryable(err) {

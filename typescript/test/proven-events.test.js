@@ -77,8 +77,9 @@ for (const [fromHeight, expectedListCount] of [
       ranges: [{ fromHeight, throughHeight: 9n, minMemberCount: 0, ...(listsRequiredMembers && { requiredMembers }) }],
     });
     const { mock } = context.mock.method(registry, "listRequiredMembers");
+    const { mock: signer } = context.mock.method(account.signer, "signTypedData");
     await assert.rejects(account.submitPlan(plan), { reason: Reason.MEMBERS_MISMATCH });
-    assert.deepEqual([mock.callCount(), fake.sealCount], [expectedListCount, 0]);
+    assert.deepEqual([mock.callCount(), signer.callCount()], [expectedListCount, 0]);
   });
 }
 

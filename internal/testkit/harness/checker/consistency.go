@@ -70,8 +70,7 @@ func (a *Analysis) checkWriteOutcomes(result *Result) {
 		if a.Claims[write.Target].Truth == history.Forged {
 			return write.Reason == apierror.InvalidProof || write.Reason == apierror.InsufficientFunds
 		}
-		// checkBalances compares the first with the balance. The client resends a claim after the second.
-		return write.Reason == apierror.InsufficientFunds || write.Reason == apierror.EventsChanged
+		return write.Reason == apierror.InsufficientFunds // checkBalances compares it with the balance.
 	})
 	a.checkRequests(result, a.TransferWrites, len(a.Transfers), func(index int) (*common.Hash, *history.Decision) {
 		return &a.Transfers[index].ID, a.appliedTransfers[index]
@@ -100,9 +99,8 @@ func (a *Analysis) checkRequests(result *Result, writes []history.Write, request
 			result.CheckCondition(decision != nil && decision.CommitIndex == write.CommitIndex,
 				"request %v was acknowledged by %+v, but the feed has %+v", id, write, decision)
 		case !write.IsRetryable():
-			// A refusal for funds that is not stored covers only its own attempt: another may find funds later. One for the event
-			// version covers only the attempts with that version.
-			allowsLaterSeal := (write.Reason == apierror.InsufficientFunds || write.Reason == apierror.EventsChanged) && !write.IsStored
+			// A refusal for funds that is not stored covers only its own attempt: another may find funds later.
+			allowsLaterSeal := write.Reason == apierror.InsufficientFunds && !write.IsStored
 			isUnapplied := decision == nil || (allowsLaterSeal && decision.CommitIndex > write.CommitIndex)
 			result.CheckCondition(isLegalRefusal(write) && isUnapplied, "request %v was refused by %+v, and the feed has %+v", id, write, decision)
 		}
