@@ -1,25 +1,25 @@
 # Source lines since v0.5.0
 
-These are the lines of Go files, with comments and blank lines and without generated protobuf code, at a05afb7 (v0.5.0) and fa725b4e. `git grep -c '' COMMIT -- '*.go'` counts them, and *tests* are the `_test.go` files.
+These are the lines of Go files, with comments and blank lines and without generated protobuf code, at a05afb7 (v0.5.0) and 539d575f. `git grep -c '' COMMIT -- '*.go'` counts them, and *tests* are the `_test.go` files.
 
 | Packages | Source before | After | Tests before | After | Deleted or moved |
 |---|---|---|---|---|---|
-| `internal/node` | 13,881 | 19,991 | 10,381 | 13,535 | The store and the copier of single bodies (2,775 lines), for [packs](packs.md) |
-| `internal/registry` | 12,269 | 18,597 | 9,074 | 12,331 | The layout of [state format 4](format-5.md), apart from its migration |
-| `cmd` | 9,712 | 12,914 | 3,949 | 5,050 | Policy upgrades and revocations moved to `internal/ops` |
-| `internal/source` | 6,494 | 9,088 | 4,654 | 6,164 |  |
-| `internal/consensus` | 7,691 | 8,678 | 1,691 | 1,793 | The leader's latency and commit-delay checks (200), for [credited time](leader-credit.md); batches by entries (37) |
-| `internal/index` | 6,984 | 7,809 | 3,006 | 3,404 |  |
-| `client`, `internal/urllist` | 3,752 | 6,276 | 3,242 | 4,705 | The client's own planning (280), for [`PlanClaims`](planning.md) |
-| `internal/rpc` | 4,452 | 4,723 | 3,150 | 3,316 |  |
-| `internal/watcher`, `internal/keeper` | 4,051 | 4,435 | 3,324 | 3,704 |  |
-| `internal/ops` | 1,987 | 3,564 | 367 | 710 |  |
-| `internal/base`, `internal/encoding` | 2,748 | 3,465 | 725 | 1,012 |  |
-| The other public packages | 6,838 | 8,199 | 2,753 | 3,435 |  |
-| Test tools: `internal/testkit`, `test`, `bench`, `typescript` | 17,924 | 22,862 | 6,627 | 10,608 |  |
-| **All** | 98,783 | 130,601 | 52,943 | 69,767 |  |
+| `internal/node` | 13,881 | 20,542 | 10,381 | 14,314 | The store and the copier of single bodies (2,775 lines), for [packs](packs.md) |
+| `internal/registry` | 12,269 | 19,956 | 9,074 | 12,881 | The layout of [state format 4](format-5.md), apart from its migration |
+| `cmd` | 9,712 | 12,991 | 3,949 | 4,458 | Policy upgrades and revocations moved to `internal/ops` |
+| `internal/source` | 6,494 | 9,204 | 4,654 | 6,208 |  |
+| `internal/consensus` | 7,691 | 8,921 | 1,691 | 1,828 | The leader's latency and commit-delay checks (200), for [credited time](leader-credit.md); batches by entries (37) |
+| `internal/index` | 6,984 | 7,891 | 3,006 | 3,423 |  |
+| `client`, `internal/urllist` | 3,752 | 6,441 | 3,242 | 4,829 | The client's own planning (280), for [`PlanClaims`](planning.md) |
+| `internal/rpc` | 4,452 | 4,739 | 3,150 | 3,338 |  |
+| `internal/watcher`, `internal/keeper` | 4,051 | 4,583 | 3,324 | 3,781 |  |
+| `internal/ops` | 1,987 | 3,561 | 367 | 766 |  |
+| `internal/base`, `internal/encoding` | 2,748 | 3,669 | 725 | 1,077 |  |
+| The other public packages | 6,838 | 8,251 | 2,753 | 3,483 |  |
+| Test tools: `internal/testkit`, `test`, `bench`, `typescript` | 17,924 | 23,249 | 6,627 | 11,446 |  |
+| **All** | 98,783 | 133,998 | 52,943 | 71,832 |  |
 
-**The source grew by a third, although the aim was to leave less to read.** It gained 44,883 lines and lost 13,065 (`git diff -M --shortstat`), which include lines that moved between files. The tests gained 19,885 and lost 3,061.
+**The source grew by a third, although the aim was to leave less to read.** It gained 48,945 lines and lost 13,730 (`git diff -M --shortstat`), which include lines that moved between files. The tests gained 22,011 and lost 3,122.
 The last column names only the larger deletions.
 
 ## What could still be deleted
@@ -28,7 +28,7 @@ The guess was that so much new code had left thousands of dead or repeated lines
 
 | Search | Result |
 |---|---|
-| `deadcode`, with and without `-test` | Eight functions. Three wrappers that only tests called are gone. Five are public API, and the one without a test now has one. |
+| `deadcode`, with and without `-test` | Seven functions. Three wrappers that only tests called are gone. Four are public API, and the one without a test now has one. |
 | Names and struct fields that the source never reads or never sets, by the type checker | The outcome of each source's last head challenge, which no link or metric read; two getters, two configuration fields and one more wrapper. All are gone. |
 | Runs of 55 or more tokens that differ only in local names | 47. The longest is the four signing methods of a claim, a transfer and a watermark, which have one line each. The two loaders of genesis files are merged. |
 | Protobuf fields, TypeScript exports, scripts and workloads without a user | None |
