@@ -2,6 +2,7 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+	"github.com/wuyan-lending/bcr/internal/base/diag"
 
 	"github.com/wuyan-lending/bcr/cmd/internal/cliflag"
 	"github.com/wuyan-lending/bcr/internal/base/heaplimit"
@@ -22,6 +23,7 @@ func newNodeCommand() *cobra.Command {
 			"On SIGTERM it hands over leadership and finishes the requests in progress.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			go diag.Run()
 			go heaplimit.Maintain(command.Context(), int64(nodeHeapBytes+config.UploadMemoryBytes))
 			return node.Run(command.Context(), config)
 		},

@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"github.com/wuyan-lending/bcr/internal/base/diag"
 	"math"
 	"slices"
 	"time"
@@ -108,6 +109,7 @@ func (r *reads) handleReadReply(reply *pb.ReadReply) {
 	}
 	if sentAt, found := r.rounds.findSentTime(reply.GetRoundId()); found {
 		r.roundDuration = r.core.environment.Now() - sentAt
+		diag.Add("round", r.roundDuration)
 	}
 	for _, answered := range r.rounds.finishRound(reply.GetRoundId()) {
 		answered.index = reply.GetIndex()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/diag"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,7 @@ func checkCommandSize(command []byte) error {
 
 // WaitLinearizable returns once the state reflects every write that completed on any replica before the call.
 func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex statemachine.CommitIndex, err error) {
+	defer diag.Since("barrier", time.Now())
 	batch := r.joinReadBatch()
 	batch.readerCount.Add(1)
 	select {

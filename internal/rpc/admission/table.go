@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"github.com/wuyan-lending/bcr/internal/base/diag"
 	"runtime"
 	"time"
 
@@ -229,6 +230,9 @@ func newWorkers() [workerGroupCount]*scheduler {
 		largeVerificationWorkers: newScheduler(processorCount - 1),
 		decodeWorkers:            newScheduler(min(processorCount/2, 2)),
 		smallMessageWorkers:      newScheduler(processorCount),
+	}
+	if diag.Has("R") {
+		workers[readWorkers] = newScheduler(16 * processorCount)
 	}
 	workers[bulkReadWorkers].parent = workers[bulkWorkers]
 	return workers
