@@ -27,6 +27,7 @@ type scheduler struct {
 	parent *scheduler
 	// capacity is the sum of idleCount and the workers in use.
 	capacity int
+	isBulk   bool
 }
 
 // waiter is a queued task. scheduler.mutex guards it.

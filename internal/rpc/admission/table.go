@@ -235,5 +235,6 @@ func newWorkers() [workerGroupCount]*scheduler {
 		workers[readWorkers] = newScheduler(16 * processorCount)
 	}
 	workers[bulkReadWorkers].parent = workers[bulkWorkers]
+	workers[bulkWorkers].isBulk, workers[bulkReadWorkers].isBulk = true, true
 	return workers
 }
