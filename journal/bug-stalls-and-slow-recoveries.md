@@ -42,3 +42,12 @@ Each is one run of real processes, with the cluster and its load on 4 cores.
 
 Request headers, and the calls inside a `Multiplex` request, are parsed without an admission worker. One host sent 3,000 header fields, or 61 KB of calls, in each request, on
 3,000 connections to each of three replicas. In 30 s the clock lost 1.6 and 0.1 s, no election followed, and every read of another host succeeded. Nothing was changed.
+
+## Attempts on the path with packs
+
+At fe857ecc, five replicas sealed 2,000 claims a second on four cores, which they nearly filled, and the leader was killed for 10 s. In three runs the slowest seal took 2.8, 0.9 and 2.6 s, and the slowest finalization 1.3, 1.4 and 3.4 s. No run took longer than the others.
+In nine runs of 12,000 to 21,000 claims a second on a quiet machine, without a fault, no seal took over 1.1 s. With 10,000 borrowers on a host that withheld a quarter of the time, one took 5.5 s.
+So the seal of 12 s did not recur. The wide false claims and the feed of 7.2M claims were not repeated.
+
+`host-faults` had once shown the clock at [85%](suspension.md), at a load average of 360. It ran at 97.5% through ten faults, at load averages of up to 160. The three runs above had 98.0, 97.7 and 90.9%, and ended at load averages of 60, 180 and 420.
+So the clock follows the lack of processor time, which is a known issue of its own.

@@ -118,3 +118,39 @@ so without that bound they could delay refutations. In the simulation one commit
 | The log | Refutations, watermarks and those three; ticks; claims |
 | Processors | Separate workers for refutations and reads; claims; bulk reads. The proven set waits while the replica is far behind. |
 | The packs' disk and link | Series; claims; the leader's spare copy; fetches, which also wait for the log |
+
+## Where a verdict waits
+
+**Problem.** At 82cd6bb5, on a quiet machine of 32 cores, three replicas of 2 cores had capacities of 10,549, 10,098 and 10,564 claims a second. Offered three times that for 15 s, they kept 95, 103 and 98% of it, and 98.5 to 99.3% of the clock,
+and recovered in 1.0 to 1.2 s. The verdict p99 was 385, 301 and 327 ms, against 250. After other work of this round, the generator could no longer even send that load: the replicas read its requests late instead of refusing them, and one recovery took 5.6 s.
+
+I timed each stage of a verdict in the replica (aa2668cb). Of a median of 86 ms there, 75 were the read barrier, and 69 of those its round trip to the leader, between processes on one machine. The evaluation with its worker took under 1 ms.
+So each of the round's messages waits in a run queue. I infer the reason from the runtime's design and from the variants below: a verification that releases its worker wakes the next one, which inherits its processor and its time slice, and a busy runtime polls the network only every 10 ms.
+
+These are all runs, with a surge of 7 s. In the first series the capacity was 10,895, and 36,000 were offered.
+
+| Variant | Sent a second | Sealed | Verdict p99, ms | Recovery, s |
+|---|---|---|---|---|
+| None | 20,881; 29,417 | 8,921; 12,049 | 458; 236 | 5.6; 2.3 |
+| 16 times the workers for reads | 31,148 | 12,593 | 213 | 2.1 |
+| Three times `GOMAXPROCS`, so that the kernel preempts | 36,000; 35,999 | 7,999; 8,870 | 103; 82 | 1.3; 1.2 |
+| The same, with those workers | 35,996 | 8,500 | 74 | 1.2 |
+| A verification yields at its start and every 0.5 ms | 35,755 | 9,239 | 96 | 1.2 |
+| The same, with those workers | 36,000 | 9,680 | 122 | 1.2 |
+| A quarter of the slots and of their memory | 36,000 | 10,867 | 130 | 1.0 |
+
+In the second series 33,000 were offered, and **the host withheld up to a quarter of the processor time**. The capacities were 5,630 in the first group, 7,285 in the second and 8,198 in the third, so that was 4 to 6 times the capacity.
+
+| Variant, in groups 1; 2; 3 | Sealed a second | Verdict p99, ms | Recovery, s |
+|---|---|---|---|
+| None, in group 1 and on the quiet machine afterwards | 7,531; 11,639 | 361; 266 | 5.1; 2.6 |
+| A verification yields at its start and every 2 ms | 3,246; 5,362; 5,735 | 587; 172; 162 | 1.5; 1.5; 1.4 |
+| **It yields every 2 ms** (chosen) | 4,934; 6,333; 9,406 | 301; 179; 121 | 2.1; 1.4; 1.5 |
+
+The chosen variant kept 88, 87 and 115% of its group's capacity, and 98.0 to 99.6% of the clock. The machine's speed changed within the groups, so those shares are rough, and **a run at three times the capacity on a quiet machine is missing**.
+It seals less than no variant does, because that one refuses few claims: its senders stall instead, and their seals take 1.4 to 3.6 s at the median. I infer that refusing the excess costs about an eighth of the goodput.
+
+Fewer slots were best in their one run, but [three zones](wide-area.md#on-a-quiet-machine) need more than today's. So the limit would have to follow the replica's load. That was not built.
+
+**Oldest first.** The report of a surge now gives the time for which a claim still waited after a newer one was sealed. Before the yield, with retries, all 258,000 claims were sealed. The slowest took 11.9 s, and that time was 199 ms at the median, 652 ms at p99,
+and at most 2.1 s. With the yield and without retries, its p99 was 0.6 to 1.1 s.

@@ -64,3 +64,22 @@ on the machine, and say nothing about 11,000 claims a second. The clock's lower 
 `wide-area` at 500 a second had a seal p50 of 250 ms and a p99 of 527 ms, in one run.
 
 The report's "time with CLEAN" falls to 35% in three zones, with a longest gap of 446 ms. It counts every gap of 250 ms between two answers, which a read of two round trips probably reaches by itself.
+
+## On a quiet machine
+
+Five replicas of 3 cores ran `smoke` and `three-zones` in turn, on 32 cores, at 82cd6bb5. Each load lasted 8 s. No run had a violation, an election or a `RECOVERING` refusal.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| One zone, 6,144 borrowers: sealed a second | 17,108 | 20,459 | 21,112 |
+| Three zones, the same borrowers | 15,861 | 15,393 | 15,756 |
+| Three zones, at 70% of the first row: seal p50; p99, ms | 186; 395 | 207; 511 | 211; 523 |
+| The clock in that run, % | 97.0 | 97.1 | 97.0 |
+
+So the p99 of 1 s holds, at up to 14,800 claims a second. The second row is 93, 75 and 75%, and I first blamed the replicas' slots. But it is the generator's limit: a borrower waits 205 ms for a seal and 185 ms for a verdict, and 6,144 of them make 15,750 a second.
+
+With 10,000 borrowers, the most that the harness has, three zones sealed 17,852 a second, with the clock at 94.6%. That is **85% of the 21,112, against a target of 90**, although from another build and machine. The median seal took 318 ms, and the replica that I watched used 2.4 of its 3 cores.
+Here the slots are the limit: a replica has 1,024 claims in progress, whatever its distance. While the host withheld a quarter of the time, and with the [first variant of the yield](overload.md#where-a-verdict-waits), three zones sealed 9,148 a second with those slots
+and 12,541 with twice as many, beside 13,006 and 14,857 in one zone. Each is one run.
+
+`--upload-memory-bytes` doubles them. The default stays, because fewer slots served an overloaded replica better, and a limit that follows the round trip was not built.
