@@ -61,6 +61,79 @@ no replica copies it, waits for it or verifies it. So a rebuild, `cluster add`, 
 
 The size of a pack from before rules version 5 is not in the table, so my first version would have read zero bytes of it from the archive. The test now evicts the packs of the v0.5.0 fixture.
 
+## A slow writer
+
+At 40,000 claims a second the lag [reached 14 s](whole-book-with-packs.md#fourth-round). That run was not traced. Reading the code gave four causes:
+
+- A writer kept its role for as long as it changed the head, however old the log's end was.
+- A round waited for apply, uploaded, and only then let the next begin, so the lag was two rounds. The head advanced only with a whole round.
+- Checkpoints and read-backs took up to 64 MiB/s beside a log that lagged.
+- The gauge omitted the wait for apply.
+
+| Option | Outcome |
+|---|---|
+| The writer gives up once it lags | Not built. The upload then pauses for 1.5 s, also if the archive is the cause or the successor is slower. |
+| Rank the replicas by their apply lag | Only as a filter. It does not see a slow link. |
+| A second role for checkpoints and read-backs | Not built. It needs a second head, and they now wait for a lagging log. |
+| **A candidate uploads beside a writer that lags by 2 s, and the slower one stops** | Chosen. Two writers were already harmless. |
+
+Five archivers on injected time, with the largest lag that any reported in 15 or 20 s. The old one's lag was still growing in all rows but the first. The changes were not timed separately.
+
+| The writer | Before, s | After, s |
+|---|---|---|
+| Its apply lags by 3 s | 5.5, and the gauge omitted those 3 | 3.5 |
+| It reads the log at 91% of its rate | 6.2 | 3.5 |
+| At 10% | 14.6 | 3.5 |
+| At 50%, and the first candidate's apply lags by 3 s | 12.4 | 4.5 |
+| At 83%, and the first candidate reads at 10% | 8.7 | 4.7 |
+
+With SeaweedFS on four busy cores, the longest delay in seconds:
+
+| Workload | Before | After |
+|---|---|---|
+| `archive-leader-crashes` | 3.9, 3.9, 4.5, on an earlier day | 3.2, 3.4 |
+| `archive-damage` | 2.3 to 4.0, on an earlier day | 2.5 |
+| `archive-lost-responses` | 2.5 | **11.7** at a load average of 138, in which verdicts took up to 3.4 s; 2.6 |
+| `archive-outages`, of 6 s each | 20.0; 23 to 39 on an earlier day | **28.0, 40.1**; 11.4 once the head counted each pack |
+
+What failed:
+
+- **A contest made an outage worse.** The head counted packs only by the 1,024, so each new writer and each failure began the same backlog again. The last cell is one run.
+- My first grace period doubled at both ends of a contest. The loser had seen only one of them, so it was first in line again, and lost again.
+- A candidate waited for its own slow apply before it took over, and reported a lag of 5.5 s meanwhile. It now withdraws after 1 s.
+
+The head is read and written twice a second instead of once. Otherwise its age alone took 2 of the 5 s.
+
+## A restore that is as fast as a rebuild
+
+I expected the replay to be the cost. It was the smaller part. The registry had 1M evicted claims in its checkpoint and 360,000 in the log after it, on four busy cores and with a directory as the archive.
+
+| Step | Runs, s | µs a claim |
+|---|---|---|
+| A rebuild of that state, from the start of its recovery, without load | 6.3, 6.0, 5.8 | 4.4 |
+| The checkpoint | 4.2, 4.0 | 4.1 |
+| The replay, which waits for apply | 2.7, 1.8 | 5 to 7.5 |
+| The first start: checksums, opening the state, and 1.7 s for the first election | 3.1, 3.1, 3.1, 2.7 | |
+| Copying the result to five hosts over one link of 229 MB/s, on paper | 23 | |
+
+| Option | Outcome |
+|---|---|
+| **A plan, with which each replica restores itself** (`--on-replicas`) | Chosen. The command takes 0.2 s, and no link carries more than one copy. |
+| Running `bcr restore` on each host | Not built. Different flags would give different states with the same commit index. |
+| **A checkpoint after a quarter of its bytes of log** | Chosen. A claim now has 400 bytes in the log and 1,130 in that checkpoint, so the old rule allowed a replay of 2.8 times its claims. By the rates above, the worst case falls from 1.3 to 1.1 times a rebuild's copy. |
+| Checkpoints of changes | Not built. Each one that a restore applies rewrites Pebble's tables, which takes about as long as a whole snapshot. |
+| **256 small objects at once instead of 32** | Chosen. On injected time, 600 requests of 50 ms take at most 0.2 s. It was not measured on S3. |
+
+| Seconds until one replica serves; alternating runs | |
+|---|---|
+| `bcr restore`, and a start on the same disk | 11.2, 10.2, 11.2 |
+| `--on-replicas` | 7.6, 8.3, 7.8 |
+| The same with `--time`, halfway through the log | 6.6 |
+
+That is **1.3 times a rebuild**, and the difference is about the first election, which does not grow. Five replicas that download at once were not timed. During a peak the replay can be longer, because a checkpoint is limited to 32 MiB/s.
+
+The plan's genesis file is written before any state exists, so it takes the unfreezes from `--genesis`. Each replica compares them with its state, and refuses to start if they differ.
+
 ## Seven years of the worst case, on paper
 
 | Item | Amount |
@@ -71,11 +144,12 @@ The size of a pack from before rules version 5 is not in the table, so my first 
 | Requests | 2.5 writes and 5.5 reads a second, and 10 more reads for the scrub, whose pass then takes over 127 days |
 | A replica | 64 GiB of packs with eviction, 5 GB of their index, and about 5 TB of state, until [its positions were evicted](state-eviction.md) |
 
+These figures precede the smaller log and the later checkpoints. [Today's](archive-acceptance.md#seven-years-of-the-worst-case) replace them.
+
 ## What remains
 
 - The deletion of packs is tested only in `packstore` and `packcore`, and the simulation lacks [the archive's faults](archive-faults.md).
 - A checkpoint starts again after a change of the writer, which matters from about 100 GB of state.
 - After a restore without `--keep-archive`, the new epoch uploads every pack again.
-- A pack that every replica has lost before its upload stops the upload, and the alert fires. A backup fails on it too.
+- Without eviction, a pack that every replica has lost before its upload stops the upload, and the alert fires. A backup fails on any lost pack, and so does a restore without `--keep-archive`.
 - The scrub reads only packs. A damaged log object or checkpoint shows only in a restore.
-- A pack that the archive loses before its read-back stops all later eviction. Skipping it would drop the positions of its claims, which nothing else on the replicas can supply.

@@ -89,7 +89,25 @@ What remains grows with the number of claims, at 15 GB a year. An empty replica 
 - Once, with real processes: an archive with evicted positions was restored with its packs, backed up to a file and restored again. Both clusters passed `bcr audit` without the archive.
   A follower that was down for 85 s under large claims recovered from a snapshot in 0.4 s.
 
-A hung archive was not tested, only an absent one.
+On injected time, the archive hangs while 200 clients keep asking one replica for evicted positions and bodies. A refutation, a verdict and evidence against a claim with positions each take under 100 ms.
+Evidence against an evicted claim is in the verdict within 400 ms. That needed no change.
+
+## A lost pack
+
+A pack that was lost before its read-back stopped all later eviction, because the state records only a prefix as verified.
+
+| Option | Outcome |
+|---|---|
+| Pass it like any other | Not built. Its claims' positions would go, although they are intact, and they are all that a source needs to rebuild the bodies. |
+| Write those positions to the archive | Not built. It needs an object format and a second read path, in the store that has just lost an object. |
+| Holes in the evicted prefix | Not built. Segments, snapshots and their bases all rely on one number. |
+| **Copy them into a table of Pebble** | Chosen. One flag of the command, and one lookup after a miss. |
+
+A pack that was sealed on the replicas counts as lost only once every replica has denied it twice, since the command lets them delete it. A stopped replica therefore still delays the eviction in that case.
+
+## A disk that is smaller than the caches
+
+The caches of 64 and 16 GiB ignored the disk. A smaller one would have filled and then refused claims for good, with nothing on it that the archive lacked. Both now give way while under 2 GiB are free beyond the reserve.
 
 ## Wrong guesses
 
