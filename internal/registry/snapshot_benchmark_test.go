@@ -35,6 +35,13 @@ func (l *bookLoad) copyState(receiver *registrytest.Registry) float64 {
 	return float64(counter.byteCount)
 }
 
+// measureState returns the size of a whole snapshot.
+func (l *bookLoad) measureState() float64 {
+	counter := &countingWriter{Writer: io.Discard}
+	require.NoError(l.t, l.state.Store.WriteSnapshot(counter))
+	return float64(counter.byteCount)
+}
+
 // BenchmarkSnapshot copies a state of -retained claims to an empty replica, and to one that has missed a share of as many. Run it with -benchtime 1x.
 func BenchmarkSnapshot(b *testing.B) {
 	load, selected := newBookLoad(b), loadCase{batchSize: 100}
@@ -49,12 +56,14 @@ func BenchmarkSnapshot(b *testing.B) {
 	returning := newReceiver(b)
 	load.copyState(returning)
 	for _, divisor := range []int{100, 30, 10} {
-		initialBytes := load.logBytes
+		initialBytes, initialStateBytes := load.logBytes, load.measureState()
 		load.applyClaims(selected, *retainedCount/divisor)
+		missedStateBytes := load.measureState() - initialStateBytes
 		b.Run(fmt.Sprint("missed-", *retainedCount/divisor), func(b *testing.B) {
 			copiedBytes := load.copyState(returning)
 			b.ReportMetric(copiedBytes/1e6, "MB")
 			b.ReportMetric(copiedBytes/float64(load.logBytes-initialBytes), "B/missed-log-B")
+			b.ReportMetric(copiedBytes/missedStateBytes, "B/missed-state-B")
 		})
 	}
 	load.state.AdvanceClock(loadWindowMs)
