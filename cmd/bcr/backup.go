@@ -109,7 +109,6 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&pointTime, "time", "", "restore the archive as of this RFC 3339 `time`, to the second")
 	flags.BoolVar(&config.KeepArchive, "keep-archive", false, "make the new cluster continue with the archive, and copy no evicted pack")
 	flags.BoolVar(&config.OnReplicas, "on-replicas", false, "write only a plan, with which each replica downloads its data from the archive at its first start")
-	command.MarkFlagsMutuallyExclusive("commit-index", "time")
 	requireFlags(command, "dir")
 	serializeCommands(&config.Layout, command)
 	bindJSONFlag(command)

@@ -36,6 +36,7 @@ func (t *transaction) keepPositions(number PackNumber) error {
 	if err != nil {
 		return err
 	}
+	t.putBytes(keyspace.KeptPositionsTable.MakeKey(0, uint64(number)), nil)
 	first, err := t.getRecord(packs[0].FirstSequence)
 	if err != nil {
 		return err
@@ -54,6 +55,15 @@ func (t *transaction) keepPositions(number PackNumber) error {
 		}
 	}
 	return nil
+}
+
+// ListLostPacks returns the packs that had no intact copy at their read-back. A copy that returns to a replica may be the only one.
+func (v *View) ListLostPacks() (numbers []PackNumber, _ error) {
+	err := v.tables.ScanRange(keyspace.KeptPositionsTable.MakeKey(0), keyspace.KeptPositionsTable.MakeKey(1), func(key, _ []byte) (bool, error) {
+		numbers = append(numbers, PackNumber(keyspace.ReadNumber(key[1:], 1)))
+		return true, nil
+	})
+	return numbers, err
 }
 
 // stopEviction keeps the positions of the claims that have yet to settle.

@@ -261,6 +261,22 @@ func TestRestoreToATimeBeforeAVouchHasTheLogThatItGaveUp(t *testing.T) {
 	a.requireRestored(RestorePoint{Time: pointTime}, abandoned.snapshots[index])
 }
 
+func TestCommitIndexThatAFailedRestoreSuggestsStaysOnTheBranchOfItsTime(t *testing.T) {
+	abandoned, kept, a := newLog(t), newLog(t), newArchive(t)
+	a.uploadLog(abandoned)
+	index := abandoned.appendTicks(1, 20)
+	a.uploadLog(abandoned)
+	pointTime := time.Now()
+	time.Sleep(2 * time.Millisecond)
+	for _, count := range []int{5, 40} {
+		kept.appendTicks(1000, count)
+		a.uploadLog(kept)
+	}
+	_, err := a.restoreState(RestorePoint{Time: pointTime})
+	require.ErrorContains(t, err, fmt.Sprint("add --commit-index ", index))
+	a.requireRestored(RestorePoint{Time: pointTime, CommitIndex: index}, abandoned.snapshots[index])
+}
+
 func TestRestoreFailsAtEachMissingOrDamagedObject(t *testing.T) {
 	log, a := newLog(t), newArchive(t)
 	for range 4 {

@@ -185,7 +185,7 @@ func (s *Source) ReplayLog(ctx context.Context, machine statemachine.StateMachin
 		return position, machine.Sync()
 	})
 	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w; --commit-index %d restores the entries before that", err, machine.GetApplied().Index)
+		return fmt.Errorf("%w; add --commit-index %d to restore the entries before that", err, machine.GetApplied().Index)
 	}
 	return err
 }
@@ -197,7 +197,7 @@ func (s *Source) FindExactPoint(ctx context.Context) (RestorePoint, error) {
 		return chain[len(chain)-1].last, nil
 	})
 	if err != nil && ctx.Err() == nil {
-		return RestorePoint{}, fmt.Errorf("%w; --commit-index %d restores the entries before that", err, position.Index)
+		return RestorePoint{}, fmt.Errorf("%w; add --commit-index %d to restore the entries before that", err, position.Index)
 	}
 	return RestorePoint{Epoch: s.Epoch, CommitIndex: min(position.Index, s.getMaxIndex()), Time: s.point.Time}, err
 }

@@ -170,6 +170,9 @@ func TestLostPacksKeepTheirPositionsAndStopNoOtherEviction(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, number)
 	require.Equal(t, []bool{false, true, false, true, false}, f.listKeptPositions(t))
+	lostNumbers, err := f.state.View().ListLostPacks()
+	require.NoError(t, err)
+	require.Equal(t, []registry.PackNumber{2, 4}, lostNumbers)
 }
 
 func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {

@@ -136,6 +136,8 @@ func (c *testCluster) GetProgress() (packcore.Progress, error) {
 	return packcore.Progress{AppliedIndex: statemachine.CommitIndex(count), PackCount: registry.PackNumber(count), ArchiveURL: c.archiveURL, ArchivedNumber: registry.PackNumber(c.archivedNumber.Load())}, nil
 }
 
+func (*testCluster) ListLostPacks() ([]registry.PackNumber, error) { return nil, nil }
+
 func (c *testCluster) ListPacks(after registry.PackNumber, maxCount int) ([]registry.Pack, error) {
 	packs := c.listSealed()[after:]
 	return packs[:min(maxCount, len(packs))], nil

@@ -35,7 +35,7 @@ const (
 	PackTable          Table = 'j'                     // pack number -> Pack
 	CheckpointTable    Table = 'k'                     // attestor epoch, height -> see package checkpointtable
 	EvidenceTable      Table = 'l'                     // sequence, height, log index -> (), or 1 while the event may be a member
-	KeptPositionsTable Table = 'm'                     // sequence -> as in PositionsTable, for each claim whose pack was lost before their eviction
+	KeptPositionsTable Table = 'm'                     // sequence -> as in PositionsTable, for each claim of a lost pack; and 0, its pack number -> ()
 	SeriesClaimTable   Table = 'n'                     // series id, through height -> sequence as a varint, for each claim in a Run
 	BackfillTable      Table = 'o'                     // checkpoint height, sequence -> (), for each series claim that ends below its checkpoint
 	PositionsTable     Table = 'p'                     // sequence -> sealcodec.Positions

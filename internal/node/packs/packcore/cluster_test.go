@@ -51,6 +51,7 @@ type testCluster struct {
 	extraIndex     statemachine.CommitIndex
 	claimCount     uint64
 	archivedNumber registry.PackNumber
+	lostNumbers    []registry.PackNumber
 	allowsEviction bool
 }
 
@@ -147,6 +148,8 @@ func (c *testCluster) getAppliedIndex() statemachine.CommitIndex {
 func (c *testCluster) GetProgress() (Progress, error) {
 	return Progress{LogID: c.logID, AppliedIndex: c.getAppliedIndex(), PackCount: registry.PackNumber(len(c.packs)), ArchivedNumber: c.archivedNumber, AllowsEviction: c.allowsEviction}, nil
 }
+
+func (c *testCluster) ListLostPacks() ([]registry.PackNumber, error) { return c.lostNumbers, nil }
 
 func (c *testCluster) ListPacks(after registry.PackNumber, maxCount int) ([]registry.Pack, error) {
 	const pageSize = 3

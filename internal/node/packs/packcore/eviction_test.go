@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 func TestReplicasEvictArchivedPacksAndCopyOnlyTheOthers(t *testing.T) {
@@ -39,4 +41,18 @@ func TestReplicasEvictArchivedPacksAndCopyOnlyTheOthers(t *testing.T) {
 	c.archivedNumber, c.packs[2].IsArchived = 3, true
 	c.runFor(time.Minute)
 	require.False(t, c.replicas[2].isIntact(c.packs[0]), "its disk is low")
+}
+
+func TestReturnedCopyOfALostPackIsNotEvicted(t *testing.T) {
+	c := newCluster(t)
+	holder := c.replicas[1]
+	for index := range 2 {
+		c.sealPack(1, 2)
+		c.packs[index].IsArchived = true
+		holder.restart() // Each pack has a segment of its own.
+	}
+	holder.config.CacheBytes, c.extraIndex = 1, 10
+	c.archivedNumber, c.allowsEviction, c.lostNumbers = 2, true, []registry.PackNumber{1}
+	c.runFor(time.Minute)
+	require.Equal(t, []bool{true, false}, []bool{holder.isIntact(c.packs[0]), holder.isIntact(c.packs[1])})
 }

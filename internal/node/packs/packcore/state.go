@@ -28,6 +28,8 @@ type State interface {
 	GetProgress() (Progress, error)
 	// ListPacks returns up to maxCount consecutive packs. It runs in a job.
 	ListPacks(after registry.PackNumber, maxCount int) ([]registry.Pack, error)
+	// ListLostPacks is registry.View.ListLostPacks. It runs in a job.
+	ListLostPacks() ([]registry.PackNumber, error)
 }
 
 // RegistryState is the State of a registry.
@@ -57,4 +59,14 @@ func (s RegistryState) ListPacks(after registry.PackNumber, maxCount int) ([]reg
 	}
 	defer view.Release()
 	return view.ListPacks(after, maxCount)
+}
+
+// ListLostPacks implements State.
+func (s RegistryState) ListLostPacks() ([]registry.PackNumber, error) {
+	view, err := s.Store.View()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	return view.ListLostPacks()
 }

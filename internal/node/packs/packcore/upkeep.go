@@ -1,8 +1,10 @@
 package packcore
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
@@ -72,17 +74,27 @@ func (u *upkeep) collectSegment() {
 	c.jobs.startJob(func() error {
 		hasCollected, err := c.config.Store.CollectNextSegment(generation, uint64(markedIndex))
 		if !hasCollected && err == nil && progress.AllowsEviction {
-			cacheBytes := c.config.CacheBytes
-			if c.environment.CheckReserveSpace(CacheSlackBytes) != nil {
-				cacheBytes = 0
-			}
-			hasCollected, err = c.config.Store.EvictNextSegment(generation, uint64(progress.ArchivedNumber), cacheBytes)
+			hasCollected, err = c.evictSegment(generation, progress.ArchivedNumber)
 		}
 		if hasCollected && err == nil {
 			delay = 0
 		}
 		return err
 	}, func(err error) { u.finishTask(&u.collection, "collect", delay, err) })
+}
+
+// evictSegment runs in a job.
+func (c *Core) evictSegment(generation packstore.Generation, archivedNumber registry.PackNumber) (hasAdvanced bool, _ error) {
+	lostNumbers, err := c.config.State.ListLostPacks()
+	if err != nil {
+		return false, err
+	}
+	cacheBytes := c.config.CacheBytes
+	if c.environment.CheckReserveSpace(CacheSlackBytes) != nil {
+		cacheBytes = 0
+	}
+	isLost := func(number uint64) bool { return slices.Contains(lostNumbers, registry.PackNumber(number)) }
+	return c.config.Store.EvictNextSegment(generation, uint64(archivedNumber), cacheBytes, isLost)
 }
 
 func (u *upkeep) scrubPacks() {

@@ -8,8 +8,9 @@ import (
 )
 
 // EvictNextSegment deletes the oldest segment if the store exceeds maxBytes and the segment has no pack above archivedNumber. It reports
-// whether to call it again at once. Only a collected segment qualifies, because the marks of its packs are then final.
-func (s *Store) EvictNextSegment(generation Generation, archivedNumber, maxBytes uint64) (hasAdvanced bool, _ error) {
+// whether to call it again at once. Only a collected segment qualifies, because the marks of its packs are then final. It keeps one with
+// a pack that the archive lacks, for which isLost is true.
+func (s *Store) EvictNextSegment(generation Generation, archivedNumber, maxBytes uint64, isLost func(number uint64) bool) (hasAdvanced bool, _ error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	var segment segmentNumber
@@ -24,7 +25,7 @@ func (s *Store) EvictNextSegment(generation Generation, archivedNumber, maxBytes
 	err := updateInChunks(content.names, func(_ int, chunk []common.Hash) error {
 		return s.updateIndex(generation, func() error {
 			return s.index.updateEntries(chunk, func(_ int, entry *indexEntry) {
-				maxNumber, isIntact = max(maxNumber, entry.sealedNumber), isIntact && (len(entry.copies) == 0 || s.index.isHeld(entry))
+				maxNumber, isIntact = max(maxNumber, entry.sealedNumber), isIntact && (len(entry.copies) == 0 || s.index.isHeld(entry) && !isLost(entry.sealedNumber))
 			})
 		})
 	})

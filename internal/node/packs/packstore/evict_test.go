@@ -10,7 +10,7 @@ import (
 func (s *testStore) evictSegments(archivedNumber, maxBytes uint64) {
 	_, generation, err := s.GetCursor()
 	for hasAdvanced := true; hasAdvanced && err == nil; {
-		hasAdvanced, err = s.EvictNextSegment(generation, archivedNumber, maxBytes)
+		hasAdvanced, err = s.EvictNextSegment(generation, archivedNumber, maxBytes, func(uint64) bool { return false })
 	}
 	require.NoError(s.t, err)
 }
