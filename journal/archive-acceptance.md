@@ -29,7 +29,7 @@ Each target for long histories, with its evidence. Runs used four cores of a bus
 | S3's limits, errors, paging and conditional writes | `TestListingHasEveryPageInS3`. A log object has under 32 MiB, a write is repeated, only "not found" counts as absence, and no write is conditional. | Met on SeaweedFS. Amazon's S3 was never used. |
 | The archive's faults under load delay nothing and lose nothing | `archive-outages`, `-lost-responses`, `-damage`, `-leader-crashes` and `-smoke`: 9 runs without a violation. `TestHungArchiveDelaysNoRefutationEvidenceOrVerdict`, `TestStateContinuesAfterAPowerLossDuringASnapshotOfChanges` | Met |
 | An old cluster writes on after a restore | `archive-damage`, `TestClusterThatOutlivesItsRestoreChangesNothingOfTheNewEpoch` | Met |
-| A history of ten times the disk, a replaced replica, and every claim read from every replica | LONG_HISTORY |
+| A history of ten times the disk, a replaced replica, and every claim read from every replica | `long-history`: 6.6 GB of packs and positions, at most 465 of 600 MB on a replica, 100 claims a second in each quarter, and no violation | Met |
 | A running registry turns the archive on | On 1M claims, the first checkpoint was complete 4 s after a writer began. `TestRestoreFromS3`, `TestRestoreThatKeepsTheArchiveCopiesNoEvictedPack` | Met |
 | `bcr backup` to a file | `TestBackupOfEachReleaseRestores`, `TestBackupAndRestoreFailWithoutAnIntactCopyOfAnEvictedPack` | Met |
 | Long operations show their progress | `backup`, `restore` and `audit` log it every 2 s, and so does a replica with a plan. A rebuild gives its bytes in its log, `/readyz` and `bcr cluster status`. | Met, except that `cluster remove` and the first upload of old packs show none |

@@ -103,7 +103,7 @@ A pack that was lost before its read-back stopped all later eviction, because th
 | Holes in the evicted prefix | Not built. Segments, snapshots and their bases all rely on one number. |
 | **Copy them into a table of Pebble** | Chosen. One flag of the command, and one lookup after a miss. |
 
-A pack that was sealed on the replicas counts as lost only once every replica has denied it twice, since the command lets them delete it. A stopped replica therefore still delays the eviction in that case.
+A copy that returns to a replica is never evicted. A pack that was sealed on the replicas counts as lost only once every replica has denied it twice, since the command lets them delete it. A stopped replica therefore still delays the eviction in that case.
 
 ## A disk that is smaller than the caches
 
