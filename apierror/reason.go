@@ -75,8 +75,6 @@ const (
 	FailedPrecondition = bcrv1.Reason_REASON_FAILED_PRECONDITION
 	// Superseded means that another command of the operator was applied after this one was issued. Check the state, and issue it again.
 	Superseded = bcrv1.Reason_REASON_SUPERSEDED
-	// EventsChanged means that a claim's event_version is outdated. Check its members again, and resend it without that field.
-	EventsChanged = bcrv1.Reason_REASON_EVENTS_CHANGED
 	// NotFound means that the named object does not exist.
 	NotFound = bcrv1.Reason_REASON_NOT_FOUND
 	// PermissionDenied means that the caller lacks the required credential or role.

@@ -39,8 +39,6 @@ type Seal struct {
 	AbsentAtIndex CommitIndex
 	// FirstUnseenSequence is that of the request. It is 0 for an unconditional seal.
 	FirstUnseenSequence Sequence
-	// EventVersion is that of the request, or 0.
-	EventVersion EventVersion
 	// BodyOffset and BodySize locate the body of a claim with members in the pack of its batch.
 	BodyOffset, BodySize uint32
 }
@@ -126,7 +124,7 @@ func EncodeSealBatch(pack *PackReference, seals []*Seal) []byte {
 		encoder.AddSeal(&sealcodec.Seal{
 			Claim: record, ContextIndex: uint64(contextIndex), IsAllWallet: seal.Claim.IsAllWallet(),
 			Positions: seal.CompressPositions(), Events: sealcodec.EncodeEvents(seal.Claim.Filter, seal.Claim.Subject, seal.listEvents()),
-			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence), EventVersion: uint32(seal.EventVersion),
+			AbsentAtIndex: uint64(seal.AbsentAtIndex), FirstUnseenSequence: uint64(seal.FirstUnseenSequence),
 		})
 	}
 	batch.Seals, batch.Positions = encoder.Seals, encoder.Positions

@@ -148,7 +148,7 @@ func (t *transaction) deriveTopics(lower []byte) (next []byte, _ error) {
 			return false, nil
 		}
 		if wallet, topic0, isMatch := matchindex.DecodeKey(key); isMatch {
-			return true, t.addTopic(wallet, topic0, false)
+			return true, t.addTopic(wallet, topic0)
 		}
 		return true, nil
 	})

@@ -42,7 +42,7 @@ func (s *readService) preparePlan(request *bcrv1.PlanClaimsRequest) (preparedRea
 				ReserveMemory: func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) },
 			}, now)
 			if err == nil && request.GetListsRequiredMembers() && len(plan.GetRanges()) > 0 {
-				first := plan.GetRanges()[0] // Its seal changes the event version, so a list for a later range would be outdated.
+				first := plan.GetRanges()[0]
 				first.RequiredMembers, err = s.describeRequiredMembers(ctx, view, &claim.Scope{
 					Subject: &wallet, Filter: policy.Filter, FromHeight: first.GetFromHeight(), ThroughHeight: first.GetThroughHeight(),
 				})

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -43,14 +42,13 @@ func (s *readService) prepareRequiredMembers(request *bcrv1.ListRequiredMembersR
 
 // describeRequiredMembers must run within runEvaluation. scope has a subject.
 func (s *readService) describeRequiredMembers(ctx context.Context, view *registry.View, scope *claim.Scope) (*bcrv1.ListRequiredMembersResponse, error) {
-	positions, listErr := s.verdicts.ListRequiredMembers(ctx, view, scope, func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) })
-	version, versionErr := view.GetEventVersion(*scope.Subject)
+	positions, err := s.verdicts.ListRequiredMembers(ctx, view, scope, func(byteCount int) error { return admission.ReserveMemory(ctx, byteCount) })
 	response := &bcrv1.ListRequiredMembersResponse{
-		CommitIndex: uint64(view.CommitIndex()), EventCount: new(uint32(len(positions))), EventVersion: uint32(version),
+		CommitIndex: uint64(view.CommitIndex()), EventCount: new(uint32(len(positions))),
 		Heights: make([]uint64, len(positions)), LogIndexes: make([]uint32, len(positions)),
 	}
 	for i, position := range positions {
 		response.Heights[i], response.LogIndexes[i] = position.Height, position.LogIndex
 	}
-	return response, cmp.Or(listErr, versionErr)
+	return response, err
 }

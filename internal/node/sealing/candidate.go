@@ -15,7 +15,7 @@ import (
 
 // Candidate is a claim with a valid signature.
 type Candidate struct {
-	// Seal has only ID, Claim, Signature, FirstUnseenSequence and EventVersion, unless IsVerified.
+	// Seal has only ID, Claim, Signature and FirstUnseenSequence, unless IsVerified.
 	registry.Seal
 	// IsVerified means that the members are proven. Any other candidate is only checked against the state.
 	IsVerified bool

@@ -103,7 +103,6 @@ func (v *Verifier) verifySignature(work *verification) error {
 	work.candidate.ID, work.candidate.Claim, work.candidate.Signature = statement.ID(), &statement, signature
 	work.candidate.RequiredAttestorEpoch = work.Request.GetAttestorEpoch()
 	work.candidate.FirstUnseenSequence = registry.Sequence(work.Request.GetFirstUnseenSequence())
-	work.candidate.EventVersion = registry.EventVersion(work.Request.GetEventVersion())
 	work.candidate.Finish = func(outcome Outcome) { v.finishSubmission(work, outcome) }
 	return signature.VerifySigner(work.candidate.ID, statement.Account)
 }

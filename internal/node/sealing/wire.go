@@ -36,7 +36,6 @@ func EncodeCandidates(registryEpoch uint64, candidates []*Candidate) ([]byte, er
 		message := &sealingpb.Candidate{
 			ClaimId: candidate.ID[:], Claim: encodeClaim(candidate.Claim), RequiredAttestorEpoch: candidate.RequiredAttestorEpoch,
 			FilterIndex: internValue(&filterHashes, candidate.Claim.Filter.Hash()), FirstUnseenSequence: uint64(candidate.FirstUnseenSequence),
-			EventVersion: uint32(candidate.EventVersion),
 		}
 		if len(batch.EncodedFilters) < len(filterHashes) {
 			batch.EncodedFilters = append(batch.EncodedFilters, candidate.Claim.Filter.Encode())
@@ -136,7 +135,7 @@ func decodeCandidate(message *sealingpb.Candidate, filters []*claim.Filter, chec
 		Seal:       registry.Seal{ID: common.BytesToHash(message.GetClaimId()), Claim: statement},
 		IsVerified: members != nil, RequiredAttestorEpoch: message.GetRequiredAttestorEpoch(),
 	}
-	candidate.FirstUnseenSequence, candidate.EventVersion = registry.Sequence(message.GetFirstUnseenSequence()), registry.EventVersion(message.GetEventVersion())
+	candidate.FirstUnseenSequence = registry.Sequence(message.GetFirstUnseenSequence())
 	if err != nil || members == nil {
 		return candidate, err
 	}

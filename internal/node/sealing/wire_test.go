@@ -23,7 +23,7 @@ func TestSealFromAGatewayHasTheSameCommand(t *testing.T) {
 	pack := &registry.PackReference{Name: common.Hash{1}, Size: 2, KeepUntilIndex: 3, ConfigurationIndex: 4, Term: 5, ArchiveIndex: 6}
 	for i, statement := range []*claim.Claim{state.NewClaim(0, head), state.NewSeriesClaim(0, head), template} {
 		sent = append(sent, &sealing.Candidate{Seal: *state.BuildSeal(statement), IsVerified: true, RequiredAttestorEpoch: 4})
-		sent[i].AbsentAtIndex, sent[i].PrecedingTimestamp, sent[i].EventVersion = 0, 5, 11
+		sent[i].AbsentAtIndex, sent[i].PrecedingTimestamp = 0, 5
 		sent[i].FirstUnseenSequence, sent[i].Signature, sent[i].MembersSize = 6, claim.Signature{7}, 8
 		if sent[i].NeedsPack() {
 			sent[i].Pack, sent[i].BodyOffset, sent[i].BodySize = pack, 9, 10

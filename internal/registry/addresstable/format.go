@@ -22,8 +22,6 @@ type Row struct {
 	UngroupedCount      uint16
 	MatchStorage        MatchStorage
 	HasLoss             bool
-	// MatchCount is below MatchCountModulus.
-	MatchCount uint32
 }
 
 // MatchStorage says where the proven events of an address are listed. See package matchindex.
@@ -36,9 +34,6 @@ const (
 	InlineAndKeys
 )
 
-// MatchCountModulus lets Row.MatchCount share a word with three other fields.
-const MatchCountModulus = 1 << 31
-
 const (
 	rowWordCount = 5
 	// maxRowBytes bounds the encoding of a row, so that its size is a varint of one byte.
@@ -46,7 +41,7 @@ const (
 )
 
 func (r *Row) packWords() [rowWordCount]uint64 {
-	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount) | uint64(r.MatchStorage)<<16 | uint64(r.MatchCount)<<33}
+	words := [...]uint64{r.Available, r.Escrowed, r.LastSequence, r.TopicFilter, uint64(r.UngroupedCount) | uint64(r.MatchStorage)<<16}
 	if r.HasLoss {
 		words[rowWordCount-1] |= 1 << 32
 	}
@@ -54,13 +49,13 @@ func (r *Row) packWords() [rowWordCount]uint64 {
 }
 
 func unpackRow(words [rowWordCount]uint64) Row {
-	return Row{words[0], words[1], words[2], words[3], uint16(words[4]), MatchStorage(words[4] >> 16), words[4]>>32&1 != 0, uint32(words[4] >> 33)}
+	return Row{words[0], words[1], words[2], words[3], uint16(words[4]), MatchStorage(words[4] >> 16), words[4]>>32 != 0}
 }
 
 func (r *Row) appendEncoded(dst []byte) []byte {
 	message := registrypb.AddressRow{
 		Available: r.Available, Escrowed: r.Escrowed, LastSequence: r.LastSequence, TopicFilter: r.TopicFilter, UngroupedCount: uint32(r.UngroupedCount), HasLoss: r.HasLoss,
-		MatchCount: r.MatchCount, MatchStorage: uint32(r.MatchStorage),
+		MatchStorage: uint32(r.MatchStorage),
 	}
 	// Through registrypb.AppendEncoded, message would be allocated.
 	dst = slices.Grow(dst, maxRowBytes)
@@ -74,7 +69,7 @@ func decodeRow(value []byte) (Row, error) {
 		return Row{}, fmt.Errorf("%w: row %x of the address table: %w", failstop.ErrCorrupt, value, err)
 	}
 	return Row{
-		message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, uint16(message.UngroupedCount), MatchStorage(message.MatchStorage), message.HasLoss, message.MatchCount,
+		message.Available, message.Escrowed, message.LastSequence, message.TopicFilter, uint16(message.UngroupedCount), MatchStorage(message.MatchStorage), message.HasLoss,
 	}, nil
 }
 

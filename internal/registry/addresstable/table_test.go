@@ -80,7 +80,7 @@ func (f *fixture) commitChanges(changeCount int) {
 		require.Equal(f.t, rows[address], current)
 		rows[address] = addresstable.Row{
 			Available: f.random.Uint64(), Escrowed: f.random.Uint64N(3), LastSequence: f.random.Uint64(), TopicFilter: f.random.Uint64(),
-			UngroupedCount: uint16(f.random.Uint32()), MatchStorage: addresstable.MatchStorage(f.random.IntN(3)), HasLoss: f.random.IntN(2) == 0, MatchCount: f.random.Uint32N(addresstable.MatchCountModulus),
+			UngroupedCount: uint16(f.random.Uint32()), MatchStorage: addresstable.MatchStorage(f.random.IntN(3)), HasLoss: f.random.IntN(2) == 0,
 		}
 		f.PutRow(address, rows[address])
 	}

@@ -1159,8 +1159,6 @@ type AddressRow struct {
 	HasLoss bool `protobuf:"varint,5,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
 	// A Bloom filter of topic 0 of the address's proven events.
 	TopicFilter uint64 `protobuf:"fixed64,6,opt,name=topic_filter,json=topicFilter,proto3" json:"topic_filter,omitempty"`
-	// How often an entry of rules version 5 or later has indexed an event of the address, modulo 2^31.
-	MatchCount uint32 `protobuf:"varint,7,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
 	// An addresstable.MatchStorage.
 	MatchStorage  uint32 `protobuf:"varint,8,opt,name=match_storage,json=matchStorage,proto3" json:"match_storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1235,13 +1233,6 @@ func (x *AddressRow) GetHasLoss() bool {
 func (x *AddressRow) GetTopicFilter() uint64 {
 	if x != nil {
 		return x.TopicFilter
-	}
-	return 0
-}
-
-func (x *AddressRow) GetMatchCount() uint32 {
-	if x != nil {
-		return x.MatchCount
 	}
 	return 0
 }
@@ -1597,7 +1588,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12&\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x0e.bcr.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x16\n" +
-	"\x06values\x18\x05 \x03(\tR\x06values\"\x98\x02\n" +
+	"\x06values\x18\x05 \x03(\tR\x06values\"\xf7\x01\n" +
 	"\n" +
 	"AddressRow\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\x04R\tavailable\x12\x1a\n" +
@@ -1605,9 +1596,7 @@ const file_bcr_internal_registry_v1_records_proto_rawDesc = "" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12'\n" +
 	"\x0fungrouped_count\x18\x04 \x01(\rR\x0eungroupedCount\x12\x19\n" +
 	"\bhas_loss\x18\x05 \x01(\bR\ahasLoss\x12!\n" +
-	"\ftopic_filter\x18\x06 \x01(\x06R\vtopicFilter\x12\x1f\n" +
-	"\vmatch_count\x18\a \x01(\rR\n" +
-	"matchCount\x12#\n" +
+	"\ftopic_filter\x18\x06 \x01(\x06R\vtopicFilter\x12#\n" +
 	"\rmatch_storage\x18\b \x01(\rR\fmatchStorage\"A\n" +
 	"\fProvenEvents\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12\x16\n" +

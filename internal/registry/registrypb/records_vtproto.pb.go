@@ -420,11 +420,6 @@ func (m *AddressRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.MatchCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchCount))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.TopicFilter != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TopicFilter))
@@ -695,9 +690,6 @@ func (m *AddressRow) SizeVT() (n int) {
 	}
 	if m.TopicFilter != 0 {
 		n += 9
-	}
-	if m.MatchCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchCount))
 	}
 	if m.MatchStorage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchStorage))
@@ -1921,25 +1913,6 @@ func (m *AddressRow) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TopicFilter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MatchCount", wireType)
-			}
-			m.MatchCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MatchCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MatchStorage", wireType)

@@ -31,9 +31,8 @@ type Seal struct {
 	Events Events
 	// AbsentAtIndex is a commit index at which the claim id had no stored result.
 	AbsentAtIndex uint64
-	// These two are those of bcrv1.SubmitClaimRequest.
+	// FirstUnseenSequence is that of bcrv1.SubmitClaimRequest.
 	FirstUnseenSequence uint64
-	EventVersion        uint32
 }
 
 // These say how a seal names its subject.
@@ -45,7 +44,7 @@ const (
 )
 
 // numbers is in the order of the format, in which the ones that change most often come first, so that their bits take few bytes.
-type numbers [22]uint64
+type numbers [21]uint64
 
 func (s *Seal) listNumbers() numbers {
 	record, subjectKind := s.Claim, uint64(otherSubject)
@@ -60,12 +59,12 @@ func (s *Seal) listNumbers() numbers {
 	return numbers{
 		record.GetFromHeight(), record.GetThroughHeight(), record.GetThroughTimestamp(), record.GetBond(), s.FirstUnseenSequence, record.GetExpiryClockMs(), record.GetCheckpointHeight(),
 		s.ContextIndex, uint64(record.GetMemberCount()), uint64(record.GetBodyOffset()), uint64(record.GetBodySize()), uint64(len(s.Positions)), uint64(len(s.Events)),
-		uint64(s.EventVersion), s.AbsentAtIndex, subjectKind, record.GetWindowMs(), record.GetRegistryEpoch(), record.GetAttestorEpoch(),
+		s.AbsentAtIndex, subjectKind, record.GetWindowMs(), record.GetRegistryEpoch(), record.GetAttestorEpoch(),
 		uint64(record.GetFromLogIndex()), uint64(record.GetEndLogIndex()), record.GetPrecedingTimestamp(),
 	}
 }
 
-const subjectKindIndex = 15
+const subjectKindIndex = 14
 
 // Encoder encodes the seals of one batch.
 type Encoder struct {
@@ -113,8 +112,8 @@ func (d *Decoder) DecodeSeal(record *registrypb.Claim) (_ Seal, isValid bool) {
 	}
 	*record = registrypb.Claim{
 		FromHeight: n[0], ThroughHeight: n[1], ThroughTimestamp: n[2], Bond: n[3], ExpiryClockMs: n[5], CheckpointHeight: n[6],
-		MemberCount: uint32(n[8]), BodyOffset: uint32(n[9]), BodySize: uint32(n[10]), WindowMs: n[16], RegistryEpoch: n[17], AttestorEpoch: n[18],
-		FromLogIndex: uint32(n[19]), EndLogIndex: uint32(n[20]), PrecedingTimestamp: n[21],
+		MemberCount: uint32(n[8]), BodyOffset: uint32(n[9]), BodySize: uint32(n[10]), WindowMs: n[15], RegistryEpoch: n[16], AttestorEpoch: n[17],
+		FromLogIndex: uint32(n[18]), EndLogIndex: uint32(n[19]), PrecedingTimestamp: n[20],
 	}
 	record.Id, record.Account = reader.readBytes(common.HashLength), reader.readBytes(common.AddressLength)
 	record.Salt, record.Signature = reader.readBytes(common.HashLength), reader.readBytes(uint64(len(claim.Signature{})))
@@ -129,7 +128,7 @@ func (d *Decoder) DecodeSeal(record *registrypb.Claim) (_ Seal, isValid bool) {
 	}
 	seal := Seal{
 		Claim: record, FirstUnseenSequence: n[4], ContextIndex: n[7], Positions: d.positions.readBytes(n[11]), Events: reader.readBytes(n[12]),
-		EventVersion: uint32(n[13]), AbsentAtIndex: n[14], IsAllWallet: n[subjectKindIndex] == allWallets,
+		AbsentAtIndex: n[13], IsAllWallet: n[subjectKindIndex] == allWallets,
 	}
 	return seal, !reader.isTruncated && !d.positions.isTruncated
 }

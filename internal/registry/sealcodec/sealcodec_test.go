@@ -158,7 +158,7 @@ func drawSeal(random *rand.Rand) sealcodec.Seal {
 	record.Subject = [][]byte{nil, record.GetAccount(), drawBytes(random, 20)}[random.IntN(3)]
 	seal := sealcodec.Seal{
 		Claim: record, ContextIndex: draw64(), IsAllWallet: record.GetSubject() == nil && random.IntN(2) == 0,
-		AbsentAtIndex: draw64(), FirstUnseenSequence: draw64(), EventVersion: draw32(),
+		AbsentAtIndex: draw64(), FirstUnseenSequence: draw64(),
 	}
 	if record.GetMemberCount() > 0 {
 		record.MembersRoot, seal.Positions, seal.Events = drawBytes(random, 32), drawBytes(random, 1+random.IntN(300)), drawBytes(random, 1+random.IntN(300))

@@ -65,9 +65,7 @@ const (
 	Reason_REASON_CHECKPOINT_MISMATCH Reason = 57
 	Reason_REASON_FAILED_PRECONDITION Reason = 58
 	// Another command of the operator was applied after this one was issued, or a claim's first_unseen_sequence is outdated.
-	Reason_REASON_SUPERSEDED Reason = 59
-	// A claim's event_version is outdated. Check the claim against ListRequiredMembers, and resend it without that field.
-	Reason_REASON_EVENTS_CHANGED    Reason = 60
+	Reason_REASON_SUPERSEDED        Reason = 59
 	Reason_REASON_NOT_FOUND         Reason = 70
 	Reason_REASON_PERMISSION_DENIED Reason = 71
 	// An unexpected failure. Treat a write as after REASON_OUTCOME_UNKNOWN.
@@ -112,7 +110,6 @@ var (
 		57: "REASON_CHECKPOINT_MISMATCH",
 		58: "REASON_FAILED_PRECONDITION",
 		59: "REASON_SUPERSEDED",
-		60: "REASON_EVENTS_CHANGED",
 		70: "REASON_NOT_FOUND",
 		71: "REASON_PERMISSION_DENIED",
 		72: "REASON_INTERNAL",
@@ -153,7 +150,6 @@ var (
 		"REASON_CHECKPOINT_MISMATCH": 57,
 		"REASON_FAILED_PRECONDITION": 58,
 		"REASON_SUPERSEDED":          59,
-		"REASON_EVENTS_CHANGED":      60,
 		"REASON_NOT_FOUND":           70,
 		"REASON_PERMISSION_DENIED":   71,
 		"REASON_INTERNAL":            72,
@@ -356,7 +352,7 @@ const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\r_member_index\"P\n" +
 	"\vErrorReport\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
-	"\x06detail\x18\x02 \x01(\v2\x13.bcr.v1.ErrorDetailR\x06detail*\x9a\b\n" +
+	"\x06detail\x18\x02 \x01(\v2\x13.bcr.v1.ErrorDetailR\x06detail*\xff\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REASON_OUTCOME_UNKNOWN\x10\x01\x12\x14\n" +
@@ -393,8 +389,7 @@ const file_bcr_v1_errors_proto_rawDesc = "" +
 	"\x14REASON_CLAIM_SETTLED\x108\x12\x1e\n" +
 	"\x1aREASON_CHECKPOINT_MISMATCH\x109\x12\x1e\n" +
 	"\x1aREASON_FAILED_PRECONDITION\x10:\x12\x15\n" +
-	"\x11REASON_SUPERSEDED\x10;\x12\x19\n" +
-	"\x15REASON_EVENTS_CHANGED\x10<\x12\x14\n" +
+	"\x11REASON_SUPERSEDED\x10;\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10F\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10G\x12\x13\n" +
 	"\x0fREASON_INTERNAL\x10HB1Z/github.com/wuyan-lending/bcr/proto/bcr/v1;bcrv1b\x06proto3"

@@ -472,11 +472,8 @@ type SubmitClaimRequest struct {
 	// If set, the seal is conditional. It gets REASON_SUPERSEDED if a conditional seal of the same account, subject and filter
 	// has this sequence or a later one. Set it to the claim_count of your PlanClaims, plus 1.
 	FirstUnseenSequence uint64 `protobuf:"varint,5,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
-	// If set, the claim gets REASON_EVENTS_CHANGED unless its subject still has this event_version. So the read of the required
-	// members need not follow the call of the source.
-	EventVersion  uint32 `protobuf:"varint,6,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SubmitClaimRequest) Reset() {
@@ -540,13 +537,6 @@ func (x *SubmitClaimRequest) GetAttestorEpoch() uint64 {
 func (x *SubmitClaimRequest) GetFirstUnseenSequence() uint64 {
 	if x != nil {
 		return x.FirstUnseenSequence
-	}
-	return 0
-}
-
-func (x *SubmitClaimRequest) GetEventVersion() uint32 {
-	if x != nil {
-		return x.EventVersion
 	}
 	return 0
 }
@@ -4286,10 +4276,8 @@ type ListRequiredMembersResponse struct {
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	Heights     []uint64               `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
 	LogIndexes  []uint32               `protobuf:"varint,3,rep,packed,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty"`
-	// The length of each list. It is always present, and encoded after them, so that a client detects a truncated response.
-	EventCount *uint32 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3,oneof" json:"event_count,omitempty"`
-	// It changes whenever any event of the subject is proven, even once more. It is never 0.
-	EventVersion  uint32 `protobuf:"varint,5,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
+	// The length of each list. It is always present, and encoded last, so that a client detects a truncated response.
+	EventCount    *uint32 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3,oneof" json:"event_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4348,13 +4336,6 @@ func (x *ListRequiredMembersResponse) GetLogIndexes() []uint32 {
 func (x *ListRequiredMembersResponse) GetEventCount() uint32 {
 	if x != nil && x.EventCount != nil {
 		return *x.EventCount
-	}
-	return 0
-}
-
-func (x *ListRequiredMembersResponse) GetEventVersion() uint32 {
-	if x != nil {
-		return x.EventVersion
 	}
 	return 0
 }
@@ -5604,14 +5585,13 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"CallResult\x12#\n" +
 	"\rrequest_index\x18\x01 \x01(\rR\frequestIndex\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xfe\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x13.bcr.v1.ErrorReportR\x05error\"\xd9\x01\n" +
 	"\x12SubmitClaimRequest\x12#\n" +
 	"\x05claim\x18\x01 \x01(\v2\r.bcr.v1.ClaimR\x05claim\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\tR\tsignature\x12%\n" +
 	"\x0eproven_members\x18\x03 \x01(\fR\rprovenMembers\x12%\n" +
 	"\x0eattestor_epoch\x18\x04 \x01(\x04R\rattestorEpoch\x122\n" +
-	"\x15first_unseen_sequence\x18\x05 \x01(\x04R\x13firstUnseenSequence\x12#\n" +
-	"\revent_version\x18\x06 \x01(\rR\feventVersion\"\x97\x01\n" +
+	"\x15first_unseen_sequence\x18\x05 \x01(\x04R\x13firstUnseenSequence\"\x97\x01\n" +
 	"\x13SubmitClaimResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12\x1a\n" +
@@ -5900,15 +5880,14 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\acontext\x18\a \x01(\v2\x16.bcr.v1.SigningContextR\acontext\"x\n" +
 	"\x1aListRequiredMembersRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12#\n" +
-	"\x05scope\x18\x02 \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xd6\x01\n" +
+	"\x05scope\x18\x02 \x01(\v2\r.bcr.v1.ScopeR\x05scope\"\xb1\x01\n" +
 	"\x1bListRequiredMembersResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x18\n" +
 	"\aheights\x18\x02 \x03(\x04R\aheights\x12\x1f\n" +
 	"\vlog_indexes\x18\x03 \x03(\rR\n" +
 	"logIndexes\x12$\n" +
 	"\vevent_count\x18\x04 \x01(\rH\x00R\n" +
-	"eventCount\x88\x01\x01\x12#\n" +
-	"\revent_version\x18\x05 \x01(\rR\feventVersionB\x0e\n" +
+	"eventCount\x88\x01\x01B\x0e\n" +
 	"\f_event_count\"\xc6\x01\n" +
 	"\x11GetHistoryRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +

@@ -387,9 +387,8 @@ type Candidate struct {
 	RequiredAttestorEpoch uint64 `protobuf:"varint,4,opt,name=required_attestor_epoch,json=requiredAttestorEpoch,proto3" json:"required_attestor_epoch,omitempty"`
 	// Absent unless the gateway has verified the members. The replica then only checks the claim.
 	Members *VerifiedMembers `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
-	// These two are those of SubmitClaimRequest.
+	// That of SubmitClaimRequest.
 	FirstUnseenSequence uint64 `protobuf:"varint,6,opt,name=first_unseen_sequence,json=firstUnseenSequence,proto3" json:"first_unseen_sequence,omitempty"`
-	EventVersion        uint32 `protobuf:"varint,8,opt,name=event_version,json=eventVersion,proto3" json:"event_version,omitempty"`
 	Signature           []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -463,13 +462,6 @@ func (x *Candidate) GetMembers() *VerifiedMembers {
 func (x *Candidate) GetFirstUnseenSequence() uint64 {
 	if x != nil {
 		return x.FirstUnseenSequence
-	}
-	return 0
-}
-
-func (x *Candidate) GetEventVersion() uint32 {
-	if x != nil {
-		return x.EventVersion
 	}
 	return 0
 }
@@ -763,15 +755,14 @@ const file_bcr_internal_sealing_v1_gateway_proto_rawDesc = "" +
 	"\tleader_id\x18\x05 \x01(\x04R\bleaderId\x12\x1f\n" +
 	"\varchive_url\x18\x06 \x01(\tR\n" +
 	"archiveUrl\x12#\n" +
-	"\rarchive_index\x18\a \x01(\x04R\farchiveIndex\"\xd2\x02\n" +
+	"\rarchive_index\x18\a \x01(\x04R\farchiveIndex\"\xad\x02\n" +
 	"\tCandidate\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\fR\aclaimId\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\fR\x05claim\x12!\n" +
 	"\ffilter_index\x18\x03 \x01(\rR\vfilterIndex\x126\n" +
 	"\x17required_attestor_epoch\x18\x04 \x01(\x04R\x15requiredAttestorEpoch\x12B\n" +
 	"\amembers\x18\x05 \x01(\v2(.bcr.internal.sealing.v1.VerifiedMembersR\amembers\x122\n" +
-	"\x15first_unseen_sequence\x18\x06 \x01(\x04R\x13firstUnseenSequence\x12#\n" +
-	"\revent_version\x18\b \x01(\rR\feventVersion\x12\x1c\n" +
+	"\x15first_unseen_sequence\x18\x06 \x01(\x04R\x13firstUnseenSequence\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\"\xd0\x02\n" +
 	"\x0fVerifiedMembers\x12)\n" +
 	"\x10checkpoint_index\x18\x01 \x01(\rR\x0fcheckpointIndex\x12+\n" +

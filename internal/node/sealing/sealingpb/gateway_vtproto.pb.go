@@ -191,11 +191,6 @@ func (m *Candidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EventVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventVersion))
-		i--
-		dAtA[i] = 0x40
-	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
 		copy(dAtA[i:], m.Signature)
@@ -423,9 +418,6 @@ func (m *Candidate) SizeVT() (n int) {
 	l = len(m.Signature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.EventVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EventVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1089,25 +1081,6 @@ func (m *Candidate) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Signature = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventVersion", wireType)
-			}
-			m.EventVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
