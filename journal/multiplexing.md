@@ -44,3 +44,20 @@ canceled context, and 13,900 later calls on one replica failed at once. The fix 
 |---|---|---|
 | Every refused claim is resent after its backoff | 3.0 | 21 s, with claims left unsealed |
 | 256 at a time for each client | 0.24 | 2 s |
+
+## One copy of a filter
+
+The built-in filter has 2.2 kB, which was nine tenths of a plan's request and of an empty claim. So a request of 64 KiB held about 20 plans or 12 claims, although a busy client aims for several times that. The client now cuts the
+filter out of each encoded call and sends it once, and the server inserts it again before it decodes. Compressing the request would need a larger limit on what is decoded without a worker. Naming a built-in filter would not help a lender's own.
+
+A book of 40,000 claims with two gateways and 2,048 borrowers, on four cores of a busy machine, in three alternating rounds. Both commits have the [early omission check](claim-cycle.md#rejected-the-omission-check-before-the-proof).
+
+| For a claim | 82cd6bb5 | 612a0f33 | With one copy (cbe371b9) |
+|---|---|---|---|
+| The generator's writes | 2.82; 2.82; 2.83 | 2.70; 2.72; 2.78 | 2.43; 2.44; 2.62 |
+| The replicas' writes, files included | 4.45; 4.25; 4.53 | 3.92; 4.11; 4.52 | 4.04; 3.94; 4.03 |
+| kB that the replicas read, likewise | 39.3; 38.4; 40.2 | 34.8; 36.7; 37.8 | 35.6; 34.9; 37.7 |
+| kB that the gateways read | 32.6; 32.6; 32.6 | 32.7; 33.0; 33.9 | 31.2; 31.4; 33.7 |
+| The replicas' CPU µs | 984; 900; 975 | 647; 829; 1,062 | 942; 828; 925 |
+
+The CPU times show only the machine's noise. On separate machines, where bytes and packets cost more, it is not measured.

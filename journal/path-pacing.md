@@ -84,7 +84,7 @@ The earlier limit of 58,000 came from one entry for each claim. From an idle log
 - **A tighter encoding of positions** was only estimated. A position has 4 bytes and about 2.7 of entropy, so a claim would lose 200 of its 920 bytes in the log. At the machines' 7.5 s for a GB sent and received, over six hops, and with the
   disks, that is about 12 µs. It would change a public format, and the leader's link already allows the targets.
 - **Generated codecs for the outcomes** would save a gateway about 3 µs, and would add generated code to the public API's package.
-- **Skipping the slowest replica.** Clients and gateways choose the one with the fewest calls in flight, so one that is five times slower raises their mean latency by about a fifth. More borrowers make up for that.
+- **Skipping the slowest replica.** Clients and gateways choose the one with the fewest calls in flight, so one that is five times slower raises their mean latency by about a fifth. More borrowers make up for that. It was [built later](slow-replicas.md), for that replica's sake.
 
 ## What stands in the way
 

@@ -41,6 +41,6 @@ The versions alternated, with the seeds 1 to 3. I had expected the longer delays
 
 ## Left open
 
-- The omission check now lets a client *sign* a claim that the registry then refuses. The signature does not cover `event_version`, so whoever sees the request can resend it without that field. With TLS those are only gateways and replicas.
+- The omission check now lets a client *sign* a claim that the registry then refuses. The signature does not cover `event_version`, so whoever sees the request can resend it without that field. With TLS those are only gateways and replicas. Since fixed: [the check follows the proof again](claim-cycle.md#rejected-the-omission-check-before-the-proof), and the event version is removed.
 - If the operator puts back an intact copy of a lost pack, only the daily scrub uploads it, and a replica whose cache is full may evict it first. Since fixed: the state lists the lost packs, and no replica evicts one.
 - A restore to a time between the last upload before a vouch and the first after it fails. The `--commit-index` that its error suggests then selects the later branch. Since fixed: it is added to `--time`.

@@ -1,0 +1,95 @@
+# The cycle of a closed-loop borrower
+
+## Problem
+
+`end-to-end` stopped at [8,600 to 8,900 claims a second](whole-book-on-one-machine.md#second-measurement) with 6 of 32 cores unused. Its 512 borrowers need a cycle of 51 ms for 10,000. I took that for a problem of timers and
+serial round trips. It was mostly one of CPU time and run queues.
+
+## Method
+
+All runs are on virtual machines of 32 cores (AMD EPYC). In a first series the host withheld 130 to 370 core-seconds a minute, and equal settings gave 4,456 and 5,645 claims a second, which compared nothing.
+So a build (2d672963) changed its settings every second, in turn, and counted each second for its setting. That gives seven to nine samples of each within one run. These runs had no kill and a window of 3 s,
+and the [early omission check](#rejected-the-omission-check-before-the-proof).
+
+## The waits of one cycle
+
+| Step | Timers and round trips | Mean, ms |
+|---|---|---|
+| Proof | The client's batch; a large claim is then repeated alone | 4.6, beside the next |
+| Omission check | The client's batch of 32; a read barrier of 6.7 ms; the batch's evaluation on one goroutine | 18.6 |
+| Seal | The client's batch; its verification in turn; for 30%, the packer's interval and a pack on three disks; 13.5 ms from the proposal to apply, with the intervals of forwards and appends; 1 ms for other results | 28.8 |
+| Verdict | The client's batch; a read barrier | 12.9 |
+
+## Timers
+
+| Setting; each includes the one above unless it says otherwise | Claims a second | Read barrier; proposal, ms |
+|---|---|---|
+| Unchanged | 8,144 | 6.7; 13.5 |
+| The log's intervals never grow, and reads have none | 7,987 | 7.4; 12.9 |
+| Appends every 1.5 ms, and forwards every 0.5 | 8,091 | 7.4; 11.7 |
+| Packs every 2 ms, or a sixth of their latency | 8,341 | 7.2; 11.6 |
+| The client's batches halved | 8,320 | 7.4; 11.9 |
+| The second row with those batches | 8,520 | 7.3; 12.4 |
+| The second row with batches 1.6 times as large | 7,790 | 6.4; 13.5 |
+
+Only the smaller batches were kept, for replicas and not for sources. Shorter intervals gained 2% at most, and would add fsyncs and packs on separate machines. A read barrier takes 1.5 ms on a lightly loaded cluster, and here 7 with or without an interval.
+
+## Run queues
+
+The source and the generator each had 32 Go processors, and the watchers 30, for about 5, 5 and 3 cores of work. `/proc/PID/task/*/schedstat` showed that their threads waited for a core twice as long as they ran.
+
+| Processors: generator; source; each watcher process; each replica | Claims a second | CPU µs a claim: generator; source; watchers; replicas | Wait for a core, µs a claim, all roles |
+|---|---|---|---|
+| 32; 32; 10; 6 | 8,547 | 592; 594; 366; 1,459 | 4,594 |
+| 8; 32; 10; 6 | 8,807 | 498; 580; 366; 1,469 | 3,100 |
+| **8; 8; 2; 6** | **9,490** | 470; 461; 305; 1,426 | 1,683 |
+| 6; 6; 2; 6 | 8,916 | 485; 469; 316; 1,502 | 1,423 |
+| 8; 8; 2; 4 | 8,358 | 513; 508; 322; 1,504 | 1,204 |
+| 8; 8; 2; 10 | 9,402 | 489; 448; 285; 1,441 | 2,129 |
+| 8; 8; 2; 6, and a read's result waits 1 ms for others in place of 10 | 9,359 | 481; 472; 307; 1,424 | 1,683 |
+
+The harness now gives those shares to an unpinned workload with `prove_at_source`. Its own grows with its use of the cores, which many verdicts need. **This gain is in how one machine is divided, and does nothing on separate machines.**
+`full-book` was not tried with it. A source or watcher that adapts its processors to its CPU time was not built: one that waits for page faults uses little, and would give up the threads that it needs.
+
+## Result
+
+The workload is unchanged, with its kill. The runs alternated on one chain, after up to 90 GiB of the machine's memory had been written once. No run had a violation. A third run of 82cd6bb5 did not fit in the time.
+
+| Commit | Claims a second | Seal; verdict: p50, ms | Slowest refutation, ms | CPU µs a claim: replicas; source; generator; watchers | Cores | Wait for the host, core-seconds |
+|---|---|---|---|---|---|---|
+| 82cd6bb5 | 8,339 | 45; 12 | 184 | 1,416; 595; 550; 378 | 25.1 | 80 |
+| 539d575f | 10,038 | 37; 10 | 151 | 1,323; 474; 446; 278 | 25.9 | 6 |
+| 82cd6bb5 | 8,442 | 45; 12 | 188 | 1,411; 599; 549; 396 | 25.5 | 49 |
+| 539d575f | 9,778 | 38; 10 | 249 | 1,360; 490; 454; 295 | 26.0 | 5 |
+| 539d575f | 10,293 | 36; 10 | 274 | 1,302; 465; 443; 279 | 26.2 | 1 |
+
+The median exceeds 10,000, without a margin, and one run does not. 539d575f also has cheaper proofs, seals and sweeps. No setting or overload used more than about 26 cores, so 12,000 a second need 2,170 µs a claim, against 2,490 to 2,600.
+The replicas are half of that, and their profile is flat: peer connections take 13%, storing packs 10%, Raft and its log 10%, and the proven set 8%.
+
+## Rejected: the omission check before the proof
+
+A claim makes four calls of replicas, and the check after the proof is one. In 612a0f33 the plan listed the required members, and a claim without a plan read them beside its proof. An event can be
+[proven during the source's call](bug-claim-omits-event-proven-during-source-call.md), so each wallet had a version that every proven event changed, and apply refused a seal with an outdated one.
+
+- **It let the client sign such a claim.** I had counted on the refusal, and on gateways being trusted. A review showed that the signature did not cover the version, so whoever saw the request could have it sealed without one.
+  The promise is that no client signs it. The check follows the proof again, and its test now fails if the claim is sent at all.
+- It gained little on one machine. It hid a proof of 4.6 ms behind a check of 19. In the book below, it saved the replicas 7% of their bytes and reads, and its CPU time was within the noise. On separate machines it would have saved a read of about 55 ms.
+- On busy wallets, a fifth of the large claims were refused, and their resends added a quarter to the uploads.
+
+Not built: the version in the signed salt, which would make such a signature useless but not prevent it; and proving first, with one call for plan and check afterwards, while a client's recent plans were whole ranges. The second keeps the promise.
+The TypeScript client keeps the plan's list: its checks before and after the signature now take one call each, in place of two.
+
+## 100,000 verdicts a second beside claims
+
+**Missed.** The target is a p99 of 50 ms. Each row is one run of 12 to 20 s.
+
+| Generator | Claims; verdicts offered a second | Verdict: p50; p99, ms |
+|---|---|---|
+| Unchanged, on a host that withheld much | 7,000; 105,000 | 2,314; 4,295 |
+| It keeps 100 ms of idle workers, each with its own context | The same | 297; 1,080, and 2,197; 4,109 |
+| It also records a first attempt without a lock, and has 12 and 32 processors in turn | 5,900; 100,300 | 98; 845 |
+| 539d575f, `verdicts-beside-claims.json` for 15 s | 6,300; 100,800 | 291; 1,225 |
+
+In the first run of the second row, a replica held a verdict for 22 ms, and the generator's requests took 142 ms, as long as those to the source. So the queue is in the generator, which had 6,100 runnable goroutines. A verdict costs it about
+55 µs, and the replicas about 28. With the claims that is 25 cores, which is about all that this machine gives. I did not find why the generator's threads then use only 8 or 9 cores; its mutex profile led to the changes in the table.
+A generator on another machine was not tried.
