@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -81,7 +82,7 @@ type batch[Request, Result any] struct {
 
 // startCall counts a call until finishCall, and returns the size of a batch that is worth sending. Below 2, the call goes alone.
 func (b *batcher[Request, Result]) startCall(ctx context.Context) (targetSize int) {
-	callCount := max(b.callCount.Add(1), countClaims(ctx)*targetRequestCount/claimsPerBatchedCall)
+	callCount := max(b.callCount.Add(1), countClaims(ctx)*targetRequestCount/int64(xp.Dyn("PER", 16)))
 	return int(callCount+targetRequestCount-1) / targetRequestCount
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -157,6 +158,7 @@ func (a *Account) ListCoveringClaims(ctx context.Context, history History) (cove
 // The source chooses only the members and where the range is split. A source that omits an event costs the
 // account its bond, unless the registry holds that event of the scope's subject: such a claim is not sealed.
 func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServiceClient, scope claim.Scope, bond, windowMs uint64) ([]*bcrv1.SubmitClaimResponse, error) {
+	defer xp.Since("c.claim", 1, time.Now())
 	if err := scope.Validate(); err != nil {
 		return nil, err
 	}

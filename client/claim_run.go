@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -127,6 +128,7 @@ func (r *claimRun) checkMembers(ctx context.Context, prepared *submission) (err 
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits
 // the range. It also returns the source that proved the members. A source that omits one of requiredPositions has failed.
 func (r *claimRun) prepareClaim(ctx context.Context, statement *claim.Claim, requiredPositions []claim.Bound) (provenMembers []byte, _ Source, _ error) {
+	defer xp.Since("c.prove", 1, time.Now())
 	request := &bcrv1.PrepareClaimRequest{Claim: statement.ToEncodedProto(), CompressMembers: true, OmitTypedData: true}
 	ctx = upload.WithStartTime(ctx, time.Now()) // A retry then keeps its turn at an overloaded source.
 	callSources := func(request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, Source, error) {

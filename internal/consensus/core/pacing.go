@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"math"
 	"time"
 
@@ -58,7 +59,13 @@ func (p *pacer) getApplyCapacity() float64 { return p.recentBytes.sum / max(p.re
 // scaleInterval returns the value of interval at the current load.
 func (p *pacer) scaleInterval(interval time.Duration) time.Duration {
 	rate := p.appliedBytes.getSum(p.config.Environment.Now()) / applyRatePeriod.Seconds()
-	return time.Duration(float64(interval) * min(max(rate/float64(p.config.Limits.BusyBytesPerSecond), 1), maxIntervalScale))
+	if interval == appendInterval {
+		interval = xp.DynUs("APP", 3000)
+	} else {
+		interval = xp.DynUs("FWD", 2000)
+	}
+	xp.Add("logMB", 1, time.Duration(rate))
+	return time.Duration(float64(interval) * min(max(rate/float64(p.config.Limits.BusyBytesPerSecond), 1), float64(xp.Dyn("SCALE", 3))))
 }
 
 // repeatedAppendInterval spaces the appends that tell a follower nothing new. Raft sends one after every heartbeat

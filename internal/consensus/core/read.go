@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"math"
 	"slices"
 	"time"
@@ -60,7 +61,7 @@ func (r *reads) addRead(started func() int, done func(uint64, error)) {
 
 func (r *reads) requestReadIndex() {
 	// Only a busy replica paces its own rounds, whose readers then wait for Apply anyway.
-	earliest := r.rounds.lastSentAt + r.core.pacer.scaleInterval(appendInterval) - appendInterval
+	earliest := r.rounds.lastSentAt + r.core.pacer.scaleInterval(appendInterval) - xp.DynUs("APP", 3000)
 	if r.core.election.leaderID == raft.None || !r.core.pacer.isDue(max(r.rounds.getNextRoundTime(), earliest)) {
 		return
 	}
@@ -111,6 +112,7 @@ func (r *reads) handleReadReply(reply *pb.ReadReply) {
 	}
 	for _, answered := range r.rounds.finishRound(reply.GetRoundId()) {
 		answered.index = reply.GetIndex()
+		xp.Add("r.index", 1, r.core.environment.Now()-answered.createdAt)
 	}
 	r.requestReadIndex() // Otherwise the next round would be sent only after the released readers had run.
 	r.releaseReads()

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"io"
 	"sync"
 	"time"
@@ -86,6 +87,7 @@ func (e *environment) runWorker(ctx context.Context, worker core.Worker) {
 		case next := <-e.jobs[worker]:
 			startTime := time.Now()
 			err := next.work()
+			xp.Since("job"+string(rune('0'+worker)), 1, startTime)
 			durations.Observe(time.Since(startTime).Seconds())
 			e.replica.postEvent(func() { next.done(err) })
 		}

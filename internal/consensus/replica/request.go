@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,7 @@ func (r *Replica) Propose(ctx context.Context, priority Priority, command []byte
 	if err := checkCommandSize(command); err != nil {
 		return nil, err
 	}
+	defer xp.Since("s.propose", 1, time.Now())
 	return r.callCore(ctx, func(done func(any, error)) { r.core.ProposeCommand(priority, command, done) })
 }
 
@@ -53,6 +55,7 @@ func checkCommandSize(command []byte) error {
 
 // WaitLinearizable returns once the state reflects every write that completed on any replica before the call.
 func (r *Replica) WaitLinearizable(ctx context.Context) (appliedIndex statemachine.CommitIndex, err error) {
+	defer xp.Since("r.barrier", 1, time.Now())
 	batch := r.joinReadBatch()
 	batch.readerCount.Add(1)
 	select {

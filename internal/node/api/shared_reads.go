@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,7 @@ func (s *readService) serveSharedCalls(ctx context.Context, calls []sharedCall, 
 // maxResultDelay. One for each call would double the work of a replica that is late only because its processors are busy. As for
 // a unary call, the wait for other evaluations does not count against max_lag.
 func evaluateCalls(calls []sharedCall, view *registry.View, now time.Time) {
+	defer xp.Since("r.eval", len(calls), time.Now())
 	evaluateCall := func(call sharedCall) {
 		var response proto.Message
 		err := httpserver.RecoverPanic(func() (err error) {

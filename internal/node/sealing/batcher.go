@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"sync"
 	"time"
 
@@ -57,7 +58,7 @@ func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
 
 // getInterval requires b.mutex.
 func (b *Batcher[Item]) getInterval() time.Duration {
-	interval := min(max(b.meanLatency/targetBatchCount, minBatchInterval), maxBatchInterval)
+	interval := min(max(b.meanLatency/time.Duration(xp.Dyn("PCOUNT", 3)), xp.DynUs("PMIN", 4000)), maxBatchInterval)
 	if b.GetMinInterval != nil {
 		return max(interval, b.GetMinInterval())
 	}

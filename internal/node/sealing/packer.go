@@ -3,6 +3,7 @@ package sealing
 import (
 	"context"
 	"crypto/sha256"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"slices"
 	"sync"
 	"time"
@@ -179,6 +180,7 @@ func (p *Packer) runStep(ctx context.Context, batch []*packing, continues func(*
 }
 
 func (p *Packer) storeBodies(ctx context.Context, batch []*packing, priority packstore.Priority) error {
+	defer xp.Since("s.store", len(batch), time.Now())
 	placement := *batch[0].outcome.Placement
 	if err := p.writer.CheckQuorum(placement); err != nil {
 		return err

@@ -3,7 +3,9 @@ package sealing
 import (
 	"cmp"
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/xp"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +67,7 @@ func (v *Verifier) SubmitClaims(ctx context.Context, submissions []Submission) {
 	var slowTasks sync.WaitGroup
 	defer slowTasks.Wait()
 	batch := make([]*Candidate, 0, len(submissions))
+	xs, xn := time.Now(), len(submissions)
 	refusal := admission.RunLongTask(ctx, func(yield func() error) error {
 		for ; len(submissions) > 0; submissions = submissions[1:] {
 			if err := yield(); err != nil {
@@ -82,6 +85,7 @@ func (v *Verifier) SubmitClaims(ctx context.Context, submissions []Submission) {
 		}
 		return nil
 	})
+	xp.Since("s.verify", xn, xs)
 	for _, unstarted := range submissions {
 		unstarted.Respond(nil, refusal)
 	}
