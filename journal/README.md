@@ -9,11 +9,11 @@ For today's design, start with [the whole book](whole-book-with-packs.md), [appl
 |---|---|
 | **Measurements** | |
 | The main job | [Baseline](baseline.md), [method](measuring-the-main-job.md), [capacity](capacity.md), [load generator](load-generator.md), [scaling by 100](scaling.md) |
-| The whole book | [Workload](full-book-workload.md), [on separate machines](whole-book-on-separate-machines.md), [with packs](whole-book-with-packs.md), [on one machine](whole-book-on-one-machine.md), [the replicas' CPU time](replica-cpu.md) |
+| The whole book | [Workload](full-book-workload.md), [on separate machines](whole-book-on-separate-machines.md), [with packs](whole-book-with-packs.md), [on one machine](whole-book-on-one-machine.md), [the replicas' CPU time](replica-cpu.md), [a borrower's cycle](claim-cycle.md) |
 | Earlier releases | [v0.2.0](figures-v0.2.0.md), [cost of the bug fixes](cost-of-the-fixes.md), [v0.5.0](figures-v0.5.0.md), [source lines since then](source-lines.md) |
 | **Claims** | |
 | Protocol | [Challenge game and absence proof](challenge-game.md), [hashing](hashing.md), [head confirmation](head-confirmation.md) |
-| Clients | [Failover](client-failover.md), [multiplexing](multiplexing.md), [borrower's page](borrower-page.md), [planning](planning.md), [CPU time](client-cpu.md) |
+| Clients | [Failover](client-failover.md), [multiplexing](multiplexing.md), [borrower's page](borrower-page.md), [planning](planning.md), [CPU time](client-cpu.md), [avoiding slow replicas](slow-replicas.md) |
 | From the upload to the log | [Seal pipeline](seal-pipeline.md), [request path](request-path.md), [gateways](gateways.md), [batches](path-pacing.md), [starved large claims](large-claim-starvation.md) |
 | Bodies | [Storage](body-storage.md), [compression](body-compression.md), [packs](packs.md) |
 | Series | [In the state machine](series.md), [keepers](keeper.md), [split blocks](split-blocks.md) |
