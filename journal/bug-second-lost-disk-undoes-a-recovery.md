@@ -85,4 +85,20 @@ The loops now share the interval. A run that follows a short one is ignored unti
 
 With five seeds each, the longest gap of one to three loops among three, five or seven voters, with periods of 0.1 to 1.7 s, is now 3.5 s. A handover beside one loop takes up to 0.4 s in one zone, and no time without it.
 
+### The seed that took 6.3 s
+
+The test first had a limit of 6 s, which became 20 s after that seed. No document promises either, and 20 s is only where the measurement ends. A third model traced the seed: the healthy replicas went through six terms,
+because each witness admits runs at its own times. Every term counted as a failed election, also those of a fence, so the delay of a campaign grew toward 1.2 to 2.4 s, beyond the 1.6 s that the interval leaves it.
+A term that a replica enters for a fence now leaves its backoff unchanged.
+
+| Longest write gap of seeds 1 to 301, s | Median | Seeds over 3 s | Longest |
+|---|---|---|---|
+| An interval for each replica | 1.35 | 31 | 20, the measurement's end |
+| One interval | 1.35 | 10 | 6.3 |
+| And every admitted run resets the backoff (rejected) | 1.35 | 7 | 5.2 |
+| **And a fence does not count** | 1.30 | 2 | 3.6 |
+| The same, on seeds 1000 to 1300 | 1.38 | 1 | 3.4 |
+
+Elections are random, so the design has no hard bound. The test's limit is now the pause plus two intervals, 4.2 s, and it always runs the slow seed.
+
 **Test.** `TestCrashLoopsOfAMinorityDoNotPreventAnElection`.

@@ -31,7 +31,7 @@ type election struct {
 	role           raft.StateType
 
 	termStartedAt, leaderExpiresAt, campaignAt time.Duration
-	// failedTermCount is the number of terms since the replica last knew a leader.
+	// failedTermCount is the number of terms since the replica last knew a leader, except those that it entered for a fence.
 	failedTermCount int
 	// isYielding makes a pre-candidate ignore its grants in favor of a better candidate. hasYielded allows that only
 	// once for each lost leader and each term, because the better candidate may be unable to receive.
@@ -138,6 +138,14 @@ func (c *Core) raiseTerm(term uint64) {
 	keepsLeading := c.leadership != nil && !c.isHandingOver()
 	if c.enterTerm(term); keepsLeading {
 		c.startCampaign()
+	}
+}
+
+// raiseTermForFence is raiseTerm without a longer backoff, which could exceed the time that an election gets between the runs of crash loops.
+func (c *Core) raiseTermForFence(term uint64) {
+	if term > c.election.term {
+		c.election.failedTermCount-- // observeRole counts every new term.
+		c.raiseTerm(term)
 	}
 }
 

@@ -28,7 +28,7 @@ func (c *Core) handleProbe(from uint64, probe *pb.Probe) {
 	if c.node == nil {
 		c.log.RaiseTerm(probe.GetFenceTerm(), c.config.ID)
 	} else {
-		c.raiseTerm(probe.GetFenceTerm())
+		c.raiseTermForFence(probe.GetFenceTerm())
 		c.processReady(c.node.Ready()) // The log must show the new term and every entry accepted before it.
 	}
 	reply := c.describeLog()
