@@ -34,6 +34,20 @@ The first three runs used the [small limits](../scripts/build-small-limits), wit
 | The audit of a lost body with evicted positions | An outage or a cancellation at any read of a claim gives an error and no violation, also in the continued audit. The mock's change is stricter: it now omits positions unless they are requested, as a replica does. |
 | Two restarts during a suspension | [No violation](suspension.md#two-restarts-in-the-model) |
 
+## A second reader of apply, crash loops and pacing
+
+Another model that wrote none of this code tried to break it with tests. It found no lost data and no wrong answer.
+
+| Part | Check | Result |
+|---|---|---|
+| Claims that are written beside apply | `TestLargeApplyKeepsItsAnswers`: calls of over 1,000 claims with duplicates, superseded seals and refutations, beside reads and snapshots. Once also with about 150 single write errors, and a power loss before every fourth write. | Equal to one call for each entry; no race. It fails if a view or the next call does not wait for a batch. Its first version missed both, because its own comparisons gave the batch time to finish. |
+| A revoked inline match before the latest event | Both callers need the flag only for members after the latest event, or if there is none, and a revoked last match hides only earlier members. `TestInlineEventsGiveTheAnswersOfKeys` now checks each answer without the flag against all members. | Sound |
+| Eviction tests with six times the members | A claim's positions take 846 bytes, and 886 before. 19 of 87 power losses follow an eviction, and 14 of 78 before. The thresholds are equal, and three tests fail if five claims too many are evicted. | As strict |
+| The snapshot test with 24,000 claims | It fails without the flush, and if every match is sent. | As strict |
+| `AddRandomMembers`; the size of an empty seal | The positions keep their size; the limit fell from 212 to 150 bytes. | As strict; stricter |
+| Three crash loops | `admitProbe` is safe: it answers no run before it has begun a new round. The test's limit of 20 s hid [a backoff that fences had lengthened](bug-second-lost-disk-undoes-a-recovery.md#the-seed-that-took-63-s). | Fixed; the limit is 4.2 s |
+| A second fault during a return | 56 simulations of three and five voters at 60 and 100% of the capacity: a second kill, power loss, pause or crash loop, 0.3 or 4 s into the return. | The longest write gap is 1.05 s while a majority remains without the returning replica. Otherwise **writes stop until it has caught up, for up to 7.75 s**. |
+
 ## Not checked
 
 The sources' new proving paths beyond the claims of these runs, the TypeScript client, several chains, and an upgrade from a05afb7.

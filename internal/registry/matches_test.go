@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -25,6 +26,8 @@ type eventLog struct {
 	random  *rand.Rand
 	terms   []claim.Term
 	answers []string
+	// members has the members of every claim, by the attestor epoch of its checkpoint.
+	members map[uint64][]ledger.Event
 }
 
 func (l *eventLog) drawFilter() *claim.Filter {
@@ -48,18 +51,38 @@ func (l *eventLog) applyStep() {
 	fromHeight := l.random.Uint64N(head)
 	statement, omitted := l.NewClaim(fromHeight, fromHeight+l.random.Uint64N(head+1-fromHeight)), ledger.Position{Height: fromHeight}
 	statement.Filter = l.drawFilter()
-	if seal := l.Seal(statement, omitted); l.random.IntN(3) == 0 {
+	seal := l.Seal(statement, omitted)
+	members, err := seal.Members.Members.Decode()
+	require.NoError(l.t, err)
+	l.members[seal.Checkpoint.AttestorEpoch] = append(l.members[seal.Checkpoint.AttestorEpoch], members...)
+	if l.random.IntN(3) == 0 {
 		l.Refute(seal, omitted) // It is refused if the event is outside the filter.
 	}
 }
 
+// requireNoLaterMember checks an answer of FindEvent without hasRevokedMatch, on which a verdict relies without a search of the members.
+func (l *eventLog) requireNoLaterMember(filter *claim.Filter, firstHeight uint64, latest *registry.ProvenEvent) {
+	for epoch, members := range l.members {
+		for _, member := range members {
+			if member.Height >= firstHeight && filter.Matches(&member, &borrower) && !l.View().IsBlockRevoked(epoch, member.Height) {
+				require.NotNil(l.t, latest)
+				require.LessOrEqual(l.t, cmp.Or(cmp.Compare(member.Height, latest.Event.Height), cmp.Compare(member.LogIndex, latest.Event.LogIndex)), 0)
+			}
+		}
+	}
+}
+
 func (l *eventLog) readEvents() {
-	view, query, firstHeight, maxCount := l.View(), registry.NewEventQuery(l.drawFilter()), l.random.Uint64N(l.Chain.Head()), 1+l.random.IntN(8)
+	filter := l.drawFilter()
+	view, query, firstHeight, maxCount := l.View(), registry.NewEventQuery(filter), l.random.Uint64N(l.Chain.Head()), 1+l.random.IntN(8)
 	reader, err := view.NewWalletReader()
 	require.NoError(l.t, err)
 	defer reader.Close()
 	reader.SelectWallet(borrower)
 	latest, hasRevokedMatch, err := reader.FindEvent(query, firstHeight)
+	if err == nil && !hasRevokedMatch {
+		l.requireNoLaterMember(filter, firstHeight, latest)
+	}
 	if latest != nil && err == nil && hasRevokedMatch { // One that precedes latest hides no event, and need not be reported.
 		_, hasRevokedMatch, err = reader.FindEvent(query, latest.Event.Height+1)
 	}
@@ -84,7 +107,7 @@ func TestInlineEventsGiveTheAnswersOfKeys(t *testing.T) {
 	for seed := range uint64(40) {
 		var answers [2][]string
 		for i, rulesVersion := range []uint32{4, statemachine.RulesVersion} {
-			log := eventLog{Registry: registrytest.New(t, useSmallCache), t: t, random: rand.New(rand.NewPCG(seed, 0)), terms: terms}
+			log := eventLog{Registry: registrytest.New(t, useSmallCache), t: t, random: rand.New(rand.NewPCG(seed, 0)), terms: terms, members: map[uint64][]ledger.Event{}}
 			log.RulesVersion = rulesVersion
 			log.addBlocks(8)
 			for range 3 + seed%2*20 { // The longer logs complete a group of claims.

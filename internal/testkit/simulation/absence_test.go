@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -107,5 +108,29 @@ func TestTwoSlowFollowersKeepReturningToService(t *testing.T) {
 	for range 3 {
 		meter.requireLoad(2*time.Second, loadResult{claimsPerSecond: 0.2 * baseCapacity, p99Latency: 5100 * time.Millisecond}, followers[2:])
 		require.True(t, c.runUntil(8*time.Second, func() bool { return followers[0].isReady() && followers[1].isReady() }))
+	}
+}
+
+func TestSecondFaultDuringAReturnStopsWritesOnlyWhileAMajorityNeedsIt(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		lostFollowerCount int
+		maxGap            time.Duration
+	}{"leader": {0, time.Second}, "leader and follower": {1, 10 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			meter, killed, _ := killLeaderUnderLoad(t, 100)
+			meter.runFor(13 * time.Second)
+			leader, followers := meter.getRoles()
+			followers = slices.DeleteFunc(followers, func(follower *host) bool { return follower == killed })
+			killed.startProcess()
+			meter.runFor(300 * time.Millisecond)
+			for _, lost := range append(followers[:scenario.lostFollowerCount], leader) {
+				lost.cutPower()
+			}
+			for end := meter.now + 12*time.Second; meter.now < end; {
+				answerCount := len(meter.latencies)
+				require.True(t, meter.runUntil(scenario.maxGap, func() bool { return len(meter.latencies) > answerCount }))
+			}
+			require.True(t, killed.isReady())
+		})
 	}
 }
