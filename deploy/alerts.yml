@@ -106,10 +106,10 @@ groups:
         annotations:
           summary: A restore from the archive would lose over 5 seconds of writes.
       - alert: BcrArchiveDamaged
-        expr: increase(bcr_archive_packs_damaged_total[1d]) > 0
+        expr: increase(bcr_archive_objects_damaged_total[1d]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A pack was missing or damaged in the archive.
+          summary: An object was missing or damaged in the archive.
       - alert: BcrDiskLow
         expr: bcr_disk_available_bytes < 0.1 * bcr_disk_size_bytes or bcr_disk_available_bytes < 2 * 2 ^ 30
         for: 2m

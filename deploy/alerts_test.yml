@@ -50,7 +50,7 @@ tests:
       - {series: bcr_bodies_missing, values: "1x40"}
       - {series: bcr_archive_lag_seconds, values: "0+60x40"}
       - {series: 'bcr_archive_lag_seconds{instance="recovering"}', values: "0x40"}
-      - {series: bcr_archive_packs_damaged_total, values: "0x20 1x20"}
+      - {series: bcr_archive_objects_damaged_total, values: "0x20 1x20"}
       - {series: bcr_disk_available_bytes, values: "50000000000x40"}
       - {series: bcr_tls_expiry_timestamp_seconds, values: "2500000x40"}
       - {series: bcr_snapshot_required_bytes, values: "45000000000x40"}

@@ -16,7 +16,7 @@ Each target for long histories, with its evidence. Runs used four cores of a bus
 | A restore reaches a position or a time | `TestRestoreReachesEveryPosition`, `TestRestoreStopsAtATime`, `TestEachReplicaRestoresThePlannedPosition` | Met |
 | It serves as fast as a rebuild | [7.6 to 8.3 s against 5.8 to 6.3 s](log-archive.md#a-restore-that-is-as-fast-as-a-rebuild), of which 1.7 s are the first election | Missed by that election |
 | `bcr audit` continues, in 1 GiB | `TestAuditContinuesFromTheCheckpointOfAnInterruptedOne`. Earlier, 651 MiB for 8M claims. | Met |
-| The scrub resumes, and covers the archive | `TestScrubRepairsPassesALostPackAndResumes`, `TestScrubRepairsWhatItCanAndContinuesPastTheRest` | Met for packs. It reads no log object or checkpoint. |
+| The scrub resumes, and covers the archive | `TestScrubRepairsPassesALostPackAndResumes`, `TestScrubRepairsWhatItCanAndContinuesPastTheRest`, `TestScrubSupersedesEachMissingOrDamagedObjectOfARestore`, `TestScrubOfTheLogResumesAndThenWaitsForItsInterval`. Evicted positions have no object: they follow from the packs. | Met for packs, and for [the newest checkpoint and its log](log-archive.md#the-scrub-of-the-log). It reads no older ones. |
 | Series and refutations continue when all disks fill | `TestSeriesContinuesInHalfOfTheDiskReserve`, `TestNearlyFullDisksRefuseClaimsButAcceptRefutations`, `TestSeriesAndRefutationsContinueOnFullDisksWithAnArchive`. The free space is simulated. The [caches now give way](state-eviction.md#a-disk-that-is-smaller-than-the-caches). | Met, until the series has used 128 MiB |
 | Headers have no date | `TestCheckpointPastTheHeaderLimitIsRefused`, `TestTableGrowsPastItsMapping` at 2^30 + 1. The limit of 2^33 is 68 years at four blocks a second. No table of that size was filled. | Met in effect |
 | A new replica serves verdicts before it has the old headers | `TestEmptyReplicaServesVerdictsBeforeItHasAnyHeader`. A lookback still needs its timestamps. | Met |
@@ -31,8 +31,9 @@ Each target for long histories, with its evidence. Runs used four cores of a bus
 | An old cluster writes on after a restore | `archive-damage`, `TestClusterThatOutlivesItsRestoreChangesNothingOfTheNewEpoch` | Met |
 | A history of ten times the disk, a replaced replica, and every claim read from every replica | `long-history`: 6.6 GB of packs and positions, at most 465 of 600 MB on a replica, 100 claims a second in each quarter, and no violation | Met |
 | A running registry turns the archive on | On 1M claims, the first checkpoint was complete 4 s after a writer began. `TestRestoreFromS3`, `TestRestoreThatKeepsTheArchiveCopiesNoEvictedPack` | Met |
+| `--on-replicas` with several chains | One trial on three installed hosts: two chains together with `--keep-archive`, then one alone without it. Each audit had equal states and no violation. | Met. No test keeps it, because it took 51 s. |
 | `bcr backup` to a file | `TestBackupOfEachReleaseRestores`, `TestBackupAndRestoreFailWithoutAnIntactCopyOfAnEvictedPack` | Met |
-| Long operations show their progress | `backup`, `restore` and `audit` log it every 2 s, and so does a replica with a plan. A rebuild gives its bytes in its log, `/readyz` and `bcr cluster status`. | Met, except that `cluster remove` and the first upload of old packs show none |
+| Long operations show their progress | `backup`, `restore` and `audit` log it every 2 s, and so does a replica with a plan. A rebuild gives its bytes in its log, `/readyz` and `bcr cluster status`. The writer logs the first upload's packs and checkpoint bytes (`TestOnlyTheFirstUploadLogsItsProgress`), and each replica its verification for `cluster remove` (`TestVerificationLogsItsProgress`). | Met. For those two it is in the replicas' logs, not in the command's output. |
 
 ## Seven years of the worst case
 

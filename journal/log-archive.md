@@ -146,10 +146,22 @@ The plan's genesis file is written before any state exists, so it takes the unfr
 
 These figures precede the smaller log and the later checkpoints. [Today's](archive-acceptance.md#seven-years-of-the-worst-case) replace them.
 
+## The scrub of the log
+
+The scrub read only packs. One damaged log object after the newest checkpoint fails a restore to the last position, and a quiet registry needs hours to reach its next checkpoint.
+Once a day the writer now also reads that checkpoint and the log objects that a restore would select, at 8 objects and at most 32 MiB a second. The head has the cursor.
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| Range | The newest checkpoint and the log's end when the pass starts | Following each new checkpoint: under load the writer would read back all that it writes. All history: 221M objects take 320 days. |
+| Repair | A new checkpoint, as after a gap in the log. The lag grows until it is complete, which is what a restore could lose. | Writing the object again: the replicas have usually compacted those entries, and none has an earlier state. |
+
+An unmounted directory has empty listings, so the scrub reads the marker before it reports damage. Its cost under load was not measured.
+
 ## What remains
 
 - The deletion of packs is tested only in `packstore` and `packcore`, and the simulation lacks [the archive's faults](archive-faults.md).
 - A checkpoint starts again after a change of the writer, which matters from about 100 GB of state.
 - After a restore without `--keep-archive`, the new epoch uploads every pack again.
 - Without eviction, a pack that every replica has lost before its upload stops the upload, and the alert fires. A backup fails on any lost pack, and so does a restore without `--keep-archive`.
-- The scrub reads only packs. A damaged log object or checkpoint shows only in a restore.
+- The scrub reads no checkpoint but the newest, and no log before it. Damage there shows only in a restore to an earlier position.

@@ -30,6 +30,7 @@ func newRemoveReplicaCommand(flags *clusterFlags) *cobra.Command {
 		if slices.ContainsFunc(status.GetReplicas(), func(report *cliv1.ReplicaReport) bool { return report.GetReplicaId() == id }) {
 			summary = fmt.Sprintf("Replica %d is removed", id)
 		}
+		fmt.Fprintln(command.ErrOrStderr(), "Waiting until the other replicas have verified their packs; their logs show the progress.")
 		var response *bcrv1.RemoveReplicaResponse
 		removeReplica := func(admin bcrv1connect.AdminServiceClient, ctx context.Context, request *bcrv1.RemoveReplicaRequest) (*bcrv1.RemoveReplicaResponse, error) {
 			response, err = admin.RemoveReplica(ctx, request)

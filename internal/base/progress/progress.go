@@ -2,6 +2,7 @@
 package progress
 
 import (
+	"cmp"
 	"io"
 	"log/slog"
 	"time"
@@ -22,11 +23,14 @@ func (f Func) Report(phase string, done, total uint64) {
 }
 
 // NewLogger returns a Func that logs message at its first call and then at intervals. It is safe for concurrent use.
-func NewLogger(message string) Func {
+func NewLogger(message string) Func { return NewLoggerTo(nil, message) }
+
+// NewLoggerTo is NewLogger for destination. nil is the default logger at the time of each call.
+func NewLoggerTo(destination *slog.Logger, message string) Func {
 	throttle := rate.Sometimes{Interval: logInterval}
 	return func(phase string, done, total uint64) {
 		throttle.Do(func() {
-			logger := slog.With("phase", phase, "done", done)
+			logger := cmp.Or(destination, slog.Default()).With("phase", phase, "done", done)
 			if total > 0 {
 				logger = logger.With("total", total, "percent", min(100, 100*done/total))
 			}

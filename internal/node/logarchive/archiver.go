@@ -73,8 +73,8 @@ type Archiver struct {
 
 // shared is the immutable part of an Archiver that its uploads use.
 type shared struct {
-	config       Config
-	damagedPacks prometheus.Counter
+	config         Config
+	damagedObjects prometheus.Counter
 }
 
 type target struct {
@@ -85,10 +85,10 @@ type target struct {
 // New returns an Archiver, which does nothing while the registry has no archive.
 func New(config Config) *Archiver {
 	config.MinReplayBytes = cmp.Or(config.MinReplayBytes, defaultMinReplayBytes)
-	damagedPacks := promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "bcr_archive_packs_damaged_total", Help: "Packs that this replica has found missing or damaged in the archive.",
+	damagedObjects := promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "bcr_archive_objects_damaged_total", Help: "Objects that this replica has found missing or damaged in the archive.",
 	})
-	a := &Archiver{shared: shared{config, damagedPacks}, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	a := &Archiver{shared: shared{config, damagedObjects}, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bcr_archive_lag_seconds", Help: "Age of the last commit position that can be restored from the archive, or 0 without an archive.",
 	}, func() float64 { return a.GetLag().Seconds() })

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
@@ -35,6 +36,8 @@ func (u *upload) uploadCheckpoint(ctx context.Context, view *registry.View, name
 	startTime, parts := time.Now(), &partWriter{store: u.store, name: name}
 	if current := u.getHead(); current.isLogRestorable() {
 		parts.waitForTurn = u.newBackgroundPacer()
+	} else {
+		parts.reportProgress = progress.NewLoggerTo(u.config.Logger, "filling the archive")
 	}
 	parts.writes, parts.ctx = errgroup.WithContext(ctx)
 	parts.writes.SetLimit(maxConcurrentParts)
@@ -67,6 +70,8 @@ type partWriter struct {
 	writes *errgroup.Group
 	// waitForTurn is nil if a restore needs the checkpoint.
 	waitForTurn func(ctx context.Context, byteCount int) error
+	// reportProgress is nil unless a restore needs it.
+	reportProgress progress.Func
 
 	buffer     []byte
 	partCount  int
@@ -87,6 +92,7 @@ func (w *partWriter) Write(content []byte) (int, error) {
 func (w *partWriter) flushPart() {
 	if key, content := w.name.getPartKey(w.partCount), w.buffer; len(content) > 0 {
 		w.buffer, w.partCount, w.totalBytes = nil, w.partCount+1, w.totalBytes+uint64(len(content))
+		w.reportProgress.Report("checkpoint_bytes", w.totalBytes, 0)
 		w.writes.Go(func() error {
 			if w.waitForTurn != nil {
 				if err := w.waitForTurn(w.ctx, len(content)); err != nil {

@@ -1,5 +1,5 @@
 // Package logarchive keeps the committed log, checkpoints of the state and every pack in the archive, and reads them for a restore.
-// It also reads the packs back, before the replicas may evict them and again in a scrub.
+// It also reads the packs back, before the replicas may evict them and again in a scrub, which also covers the newest checkpoint and its log.
 //
 // Each registry epoch has these objects below epochs/EPOCH/, so a cluster that was left running overwrites nothing of a later one:
 //
@@ -130,6 +130,7 @@ type head struct {
 	// The pass of the scrub that began at ScrubStartMs has checked the packs through ScrubbedNumber.
 	ScrubbedNumber registry.PackNumber `json:"scrubbed_number"`
 	ScrubStartMs   int64               `json:"scrub_start_ms"`
+	LogScrub       logScrub            `json:"log_scrub"`
 }
 
 // isLogRestorable reports whether a checkpoint leads to LogEnd.

@@ -271,11 +271,19 @@ func (s *Source) selectChunks(names []chunkName, position raftlog.EntryID) (chai
 	return chain, hasLaterChunk
 }
 
-// applyChunk returns the position that follows position.
-func (s *Source) applyChunk(machine statemachine.StateMachine, position raftlog.EntryID, name chunkName, content []byte) (raftlog.EntryID, error) {
+func (s epochStore) decodeChunk(name chunkName, content []byte) (*pb.LogChunk, error) {
 	chunk := new(pb.LogChunk)
 	if err := proto.Unmarshal(content, chunk); err != nil || chunk.GetAfterIndex() != name.after.Index || name.after.Index+uint64(len(chunk.GetEntries())) != name.last.Index {
-		return position, s.store.describeDamage(name.getKey(), err)
+		return nil, s.describeDamage(name.getKey(), err)
+	}
+	return chunk, nil
+}
+
+// applyChunk returns the position that follows position.
+func (s *Source) applyChunk(machine statemachine.StateMachine, position raftlog.EntryID, name chunkName, content []byte) (raftlog.EntryID, error) {
+	chunk, err := s.store.decodeChunk(name, content)
+	if err != nil {
+		return position, err
 	}
 	if appliedCount := position.Index - name.after.Index; appliedCount > 0 && chunk.GetEntries()[appliedCount-1].GetTerm() != position.Term {
 		return position, fmt.Errorf("log object %v does not continue term %d at commit index %d", name, position.Term, position.Index)

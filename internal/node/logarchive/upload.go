@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
@@ -96,6 +97,7 @@ func startUpload(ctx context.Context, common *shared, store epochStore, stored h
 	})
 	u.tasks.Go(func() error { return u.repeatTask(ctx, "verify", u.verifyPacks) })
 	u.tasks.Go(func() error { return u.repeatTask(ctx, "scrub", u.scrubPack) })
+	u.tasks.Go(func() error { return u.repeatTask(ctx, "scrub_log", u.scrubLog) })
 	go func() {
 		defer close(u.done)
 		u.err = u.tasks.Wait()
@@ -232,12 +234,16 @@ func (u *upload) uploadPacks(ctx context.Context, view *registry.View) error {
 			current.PackNumber = 0
 		}
 	}
+	var reportProgress progress.Func
+	if current.LogEnd.Index == 0 {
+		reportProgress = progress.NewLoggerTo(u.config.Logger, "filling the archive")
+	}
 	for after := current.PackNumber; after < view.GetPackCount(); after += packsPerListing {
 		packs, err := view.ListPacks(after, packsPerListing)
 		if err != nil {
 			return err
 		}
-		if err := u.uploadListing(ctx, packs, view.GetArchive().AllowsEviction); err != nil {
+		if err := u.uploadListing(ctx, view, packs, reportProgress); err != nil {
 			return err
 		}
 	}
@@ -245,7 +251,8 @@ func (u *upload) uploadPacks(ctx context.Context, view *registry.View) error {
 }
 
 // uploadListing advances the head with each pack, so that a failure or another writer repeats only those in transit.
-func (u *upload) uploadListing(ctx context.Context, packs []registry.Pack, allowsEviction bool) error {
+func (u *upload) uploadListing(ctx context.Context, view *registry.View, packs []registry.Pack, reportProgress progress.Func) error {
+	allowsEviction, packCount := view.GetArchive().AllowsEviction, view.GetPackCount()
 	isDone, doneCount := make([]bool, len(packs)), 0
 	recordPack := func(index int) {
 		u.editHead(func(h *head) {
@@ -253,6 +260,7 @@ func (u *upload) uploadListing(ctx context.Context, packs []registry.Pack, allow
 				h.PackNumber, h.PackName = packs[doneCount].Number, packs[doneCount].Name
 			}
 		})
+		reportProgress.Report("packs", uint64(packs[index].Number), uint64(packCount))
 	}
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(maxConcurrentPacks)

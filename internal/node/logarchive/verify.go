@@ -164,7 +164,7 @@ func (u *upload) checkPack(ctx context.Context, bucket *archive.Bucket, pack reg
 	if isIntact, err := readObject(); isIntact || err != nil {
 		return err
 	}
-	u.damagedPacks.Inc()
+	u.damagedObjects.Inc()
 	u.config.Logger.Warn("a pack is missing or damaged in the archive", "key", key, "number", pack.Number)
 	content, err := u.config.GetPack(ctx, pack)
 	if err != nil {

@@ -50,7 +50,7 @@ func newPackFixture(t *testing.T, allowsEviction bool) *packFixture {
 		f.state.MustApply(registry.EncodeSealBatch(reference, []*registry.Seal{seal}))
 		f.copies[reference.Name] = content
 	}
-	f.upload = &upload{store: f.archive.store, shared: &shared{damagedPacks: prometheus.NewCounter(prometheus.CounterOpts{Name: "damaged"}), config: Config{
+	f.upload = &upload{store: f.archive.store, shared: &shared{damagedObjects: prometheus.NewCounter(prometheus.CounterOpts{Name: "damaged"}), config: Config{
 		Replica: f, GetView: f.state.Store.View, Archive: new(archive.Client), Logger: slog.New(slog.DiscardHandler),
 		GetPack: func(_ context.Context, pack registry.Pack) ([]byte, error) {
 			if f.copies[pack.Name] == nil {
@@ -92,6 +92,19 @@ func TestHeadCountsThePacksBeforeOneThatFailed(t *testing.T) {
 	}
 	require.ErrorIs(t, f.uploadPacks(t.Context(), f.state.View()), os.ErrNotExist)
 	require.EqualValues(t, 1, f.getHead().PackNumber)
+}
+
+func TestOnlyTheFirstUploadLogsItsProgress(t *testing.T) {
+	f := newPackFixture(t, false)
+	var output bytes.Buffer
+	f.config.Logger, f.head = slog.New(slog.NewTextHandler(&output, nil)), head{}
+	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.Regexp(t, `phase=packs done=\d total=3`, output.String())
+
+	output.Reset()
+	f.head.PackNumber, f.head.LogEnd.Index = 0, 1
+	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.Empty(t, output.String())
 }
 
 func TestNoPackIsVerifiedWithoutEviction(t *testing.T) {
@@ -186,9 +199,5 @@ func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {
 		require.Equal(t, expectedNumber, f.getHead().ScrubbedNumber)
 	}
 	require.FileExists(t, f.getObjectPath(2))
-	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(f.damagedPacks)
-	families, err := metrics.Gather()
-	require.NoError(t, err)
-	require.EqualValues(t, 3, families[0].GetMetric()[0].GetCounter().GetValue())
+	require.Equal(t, 3, getCounterValue(t, f.damagedObjects))
 }

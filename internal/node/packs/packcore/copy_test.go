@@ -1,8 +1,10 @@
 package packcore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"syscall"
 	"testing"
@@ -468,4 +470,13 @@ func TestPutRefusesBytesWithAnotherHash(t *testing.T) {
 	}
 	_, err := c.replicas[1].disk.Stat(firstSegmentPath)
 	require.Error(t, err)
+}
+
+func TestVerificationLogsItsProgress(t *testing.T) {
+	c := newCluster(t)
+	c.sealPack(1, 2)
+	var output bytes.Buffer
+	c.replicas[1].config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	require.NoError(t, c.replicas[1].verify(1))
+	require.Contains(t, output.String(), "phase=packs done=0 total=1")
 }

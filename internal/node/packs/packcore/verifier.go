@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packstore"
 	"github.com/wuyan-lending/bcr/internal/registry"
@@ -25,6 +26,8 @@ type verifier struct {
 	readNumber  registry.PackNumber
 	isReading   bool
 	completions []*pendingCompletion
+	// reportProgress is that of verifyIndex.
+	reportProgress progress.Func
 	// checkedNames has the packs that checkPack is reading.
 	checkedNames []common.Hash
 }
@@ -32,6 +35,7 @@ type verifier struct {
 func (v *verifier) addCompletion(pending *pendingCompletion) {
 	if pending.VerifyIndex > v.verifyIndex {
 		v.verifyIndex, v.readNumber = pending.VerifyIndex, 0
+		v.reportProgress = progress.NewLoggerTo(v.core.config.Logger, "verifying the packs for a removal")
 	}
 	v.completions = append(v.completions, pending)
 	v.continueReading()
@@ -57,6 +61,7 @@ func (v *verifier) continueReading() {
 	}
 	v.isReading = true
 	verifyIndex := v.verifyIndex
+	v.reportProgress.Report("packs", uint64(v.readNumber), uint64(v.completions[0].packCount))
 	v.core.readPacks(v.readNumber, func(lastNumber registry.PackNumber, _ int, err error) {
 		if v.isReading = false; err != nil {
 			v.failCompletions(v.core.describeLag(err))
