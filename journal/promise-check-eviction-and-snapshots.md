@@ -73,6 +73,7 @@ Three were killed three times each as they started, twice before their conversio
 | Black-box test, 155,292 operations | The old checker failed the same three rules. The new checker accepts the history in 1,504,513 checks. |
 
 A run before it, to b05d185d, had no other violation but checked less. Its kills came 0.25 s after the start, when the conversion had finished, and the Go program's wallets were below 2^96, so it signed no claim.
+A run after the event version had left the seal, to 75b89b83, gave the results of the table, with 6,990 claims and 158,260 operations.
 
 ## Recorded runs
 
@@ -125,6 +126,9 @@ These 30 runs have 361 faults, over 5,212,666 records and 16,569,675 conditions.
 Of the 98 reproductions of earlier bugs, 90 pass on 402edbd1, now including the restart while two of five replicas are down. Six of those needed a change: two for the policy's date, two for a file name,
 one for `--max-age`, and one for the amount of late evidence. One was repeated after `nft` was installed. One shows the known issue that a source takes a refutation's reward.
 [The same seven](promise-check-apply-and-packs.md#earlier-bugs) as before no longer reach their trigger, and the tests that cover them pass.
+
+On dc348732 every case had the same result: 84 pass unchanged, and those six with such a change. The one for late evidence ran on 75b89b83 with 40 events in its block instead of 3,
+because a watcher stores every omission once at most four remain. With 6 events it passed without reaching its trigger.
 
 A first, partial pass on f6d783bf had two further failures in the setup. One found its port taken, and the other got no checkpoint at the same time, which I did not trace. Both passed on other ports.
 
