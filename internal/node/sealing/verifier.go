@@ -86,6 +86,7 @@ func (v *Verifier) SubmitClaims(ctx context.Context, submissions []Submission) {
 		unstarted.Respond(nil, refusal)
 	}
 	if len(batch) > 0 {
+		admission.StartCommitWait(ctx, len(batch))
 		v.commit(ctx, batch)
 	}
 }

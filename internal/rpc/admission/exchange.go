@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,9 +47,11 @@ type exchange struct {
 	memory *lease
 	// skipsSlotQueue means that the principal was within its guaranteed share of memory, or that the request has queued.
 	skipsSlotQueue bool
-	buffer         *[]byte
-	body           bytes.Reader
-	payload        []byte
+	// slotsMutex guards slots and slotCount: the first output of a multiplexed request can come from another goroutine.
+	slotsMutex sync.Mutex
+	buffer     *[]byte
+	body       bytes.Reader
+	payload    []byte
 	// The request holds these until its first output. Each may be zero.
 	slots         *scheduler
 	slotCount     int

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -42,13 +43,25 @@ func (e *exchange) acquireSlots(ctx context.Context, target *class, slotCount in
 			return err
 		}
 	}
+	e.slotsMutex.Lock()
+	defer e.slotsMutex.Unlock()
 	e.slots, e.slotCount = target.slots, slotCount
 	return nil
 }
 
-func (e *exchange) releaseSlots() {
-	if e.slots != nil {
-		e.slots.addIdle(e.slotCount)
-		e.slots = nil
+// StartCommitWait releases three quarters, rounded down, of the slots of claimCount verified claims, which need no processor until
+// their commit. The other quarter still bounds the claims that wait for a stalled log, so the slots fill before the memory does.
+func StartCommitWait(ctx context.Context, claimCount int) {
+	getExchange(ctx).releaseSlotsUpTo(claimCount * 3 / 4)
+}
+
+func (e *exchange) releaseSlots() { e.releaseSlotsUpTo(math.MaxInt) }
+
+func (e *exchange) releaseSlotsUpTo(maxCount int) {
+	e.slotsMutex.Lock()
+	defer e.slotsMutex.Unlock()
+	if releasedCount := min(maxCount, e.slotCount); releasedCount > 0 {
+		e.slots.addIdle(releasedCount)
+		e.slotCount -= releasedCount
 	}
 }
