@@ -147,10 +147,34 @@ In the second series 33,000 were offered, and **the host withheld up to a quarte
 | A verification yields at its start and every 2 ms | 3,246; 5,362; 5,735 | 587; 172; 162 | 1.5; 1.5; 1.4 |
 | **It yields every 2 ms** (chosen) | 4,934; 6,333; 9,406 | 301; 179; 121 | 2.1; 1.4; 1.5 |
 
-The chosen variant kept 88, 87 and 115% of its group's capacity, and 98.0 to 99.6% of the clock. The machine's speed changed within the groups, so those shares are rough, and **a run at three times the capacity on a quiet machine is missing**.
+The chosen variant kept 88, 87 and 115% of its group's capacity, and 98.0 to 99.6% of the clock. The machine's speed changed within the groups, so those shares are rough, and [a run on a quiet machine](#three-times-the-capacity-on-a-quiet-machine) followed.
 It seals less than no variant does, because that one refuses few claims: its senders stall instead, and their seals take 1.4 to 3.6 s at the median. I infer that refusing the excess costs about an eighth of the goodput.
 
 Fewer slots were best in their one run, but [three zones](wide-area.md#on-a-quiet-machine) need more than today's. So the limit would have to follow the replica's load. That was not built.
 
 **Oldest first.** The report of a surge now gives the time for which a claim still waited after a newer one was sealed. Before the yield, with retries, all 258,000 claims were sealed. The slowest took 11.9 s, and that time was 199 ms at the median, 652 ms at p99,
 and at most 2.1 s. With the yield and without retries, its p99 was 0.6 to 1.1 s.
+
+## Three times the capacity on a quiet machine
+
+On 32 cores, 82cd6bb5 and 75b89b83 ran alternately, each with its own harness: three replicas of 2 cores, 3 watchers, the `small` chain, a window of 5 s and 300 audited claims.
+Each run first measured the capacity with `overload` for 8 s: 2,048 borrowers, retries, and one verdict for each claim. Then `surge` ran with `--rate` at half of that, without retries.
+The generator sent at least 98.9% of the offered load. No surge had a violation, an election or a failed verdict. These are all runs.
+
+| | Target | 82cd6bb5 | 75b89b83 |
+|---|---|---|---|
+| Capacity, claims a second | | 9,933; 12,304; 12,193 | 11,204; 10,688; 10,766 |
+| Sealed a second in the surge | | 10,323; 10,678; 10,503 | 11,301; 11,218; 10,436 |
+| Goodput, % | 90 | 104; **87**; **86** | 101; 105; 97 |
+| Clock, % | 95 | 99.0; 97.9; 99.9 | 99.6; 99.9; 100.2 |
+| Recovery, s | 5 | 1.1; 1.0; 1.3 | 0.9; 1.2; 1.2 |
+| Verdict p99, ms | 250 | **386**; **305**; **338** | 125; 127; 120 |
+| Verdict p99 at the capacity, ms | | 176; 124; 128 | 82; 77; 75 |
+| Slowest seal, s | | 2.4; 2.1; 1.6 | 1.3; 1.2; 1.3 |
+| Time for which newer claims overtook one: p99, ms | | Not reported | 424; 531; 491 |
+| Its maximum, ms | | Not reported | 996; 790; 833 |
+
+The later build meets the four numeric targets in every run. Its order is oldest first to within a second. That counts only sealed claims, and the order with retries was not measured again.
+
+**Part of the better goodput is a smaller denominator.** The median capacity is 12% lower, although inside the old range, while the median rate in the surge is 7% higher.
+Against the old median capacity, the later build would have 93, 92 and 86%. Three runs cannot say whether the yield costs capacity, and the builds differ in more than the yield.

@@ -83,3 +83,30 @@ Here the slots are the limit: a replica has 1,024 claims in progress, whatever i
 and 12,541 with twice as many, beside 13,006 and 14,857 in one zone. Each is one run.
 
 `--upload-memory-bytes` doubles them. The default stays, because fewer slots served an overloaded replica better, and a limit that follows the round trip was not built.
+
+## Releasing slots during the commit
+
+A slot bounds processor time, but a claim holds it through its commit too. In d753f205 a batch of verified claims releases three quarters of its slots before the commit.
+The other quarter bounds the claims that wait for a stalled log, and a single claim, which is charged 128 KiB, keeps its slot. Releasing all was not built: memory would then refuse claims in no order.
+
+It ran alternately with its parent on 32 cores. `three-zones` and `smoke` had `--cores-per-replica 3 --borrowers 10000 --rate 28000 --duration 8s`.
+The [surge](overload.md#three-times-the-capacity-on-a-quiet-machine) offered 32,700 claims a second for 7 s to three replicas of 2 cores. These are all runs, and none had a violation or an election.
+
+| | 75b89b83 | d753f205 |
+|---|---|---|
+| One zone: sealed a second | 20,306; 20,777; 21,826 | 21,428; 20,037; 22,217 |
+| Three zones: sealed a second | 15,570; 18,803; 19,550 | 19,611; 18,098; 20,107 |
+| Their ratio, % (target 90) | **76.7**; 90.5; **89.6** | 91.5; 90.3; 90.5 |
+| Three zones: clock, % | 95.7; 97.4; 95.6 | **94.9**; 96.3; 96.2 |
+| Three zones: slowest seal, s | 1.5; 1.1; 1.7 | 3.3; 3.4; 4.1 |
+| Surge: sent a second | 32,117; 32,685; 32,698 | 27,389; 27,728; 26,770 |
+| Surge: sealed a second | 9,639; 10,009; 11,999 | 10,430; 10,851; 10,232 |
+| Surge: seal p50, s | 0.75; 0.72; 0.66 | 1.39; 1.20; 1.31 |
+| Surge: verdict p99, ms | 120; 130; 116 | 138; 142; 133 |
+| Surge: recovery, s | 1.2; 1.0; 1.0 | 2.7; 2.2; 2.9 |
+| Seconds that the virtual CPUs waited for the host | 4.9; 4.0; 0.5 | 1.0; 9.6; 0.8 |
+
+**Not adopted**, and kept in the history. It reaches 90% in every run, but its median ratio is only one point above its parent's. I did not find the cause of the parent's 77%.
+It more than doubles the slowest seal in three zones and the recovery from a surge. In the surge the generator also fell behind, so the two did not get the same load. It has no test of its own.
+
+So I overrated the slots. The earlier 85% compared two builds and machines. Within one run the unchanged code has about 90% in two runs of three, and 94 and 93% after the first quarter of those runs' seals.
