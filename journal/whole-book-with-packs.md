@@ -247,3 +247,82 @@ The leader held the log back for them: 6 s of the first 18, and 18 s of the 40 a
 
 **Question.** Apply, the log's seals, the client's calls and the pacing have changed after those profiles. Does each route now reach its target? Two further questions need more processors than one machine has:
 10,000 refutations a second, and a rebuild of 6M claims at 70% of the peak.
+
+62 machines of 8 cores: 5 replicas, 16 sources, 10 gateways, 12 for 300 watchers, 12 generators and 7 for SeaweedFS, which synced its writes. The sources stayed at 19eba551, and their files were read before each run.
+No run limited the rate. The leader was killed at 20 s. These are all runs, in order; one more ended at its start, because I had not waited for the gateways. After run 23 I replaced the replica's machine whose host had withheld over half.
+
+| | Run 19 | Run 20 | Run 21 | Run 22 | Run 23 | Run 24 | Run 25 |
+|---|---|---|---|---|---|---|---|
+| Commit | 539d575f | 539d575f | 539d575f | *82cd6bb5* | 75b89b83 | 75b89b83 | 75b89b83 |
+| Packs go to | Archive | Replicas | Archive | Archive | Archive | Archive | Replicas |
+| Borrowers | 24,000 | 15,600 | 24,000 | 24,000 | 24,000 | 24,000 | 15,600 |
+| Time, less one window, s | 45.1 | 57.4 | 39.1 | 71.0 | 49.0 | 41.4 | 53.6 |
+| Claims a second | 44,302 | 34,819 | 51,165 | 28,168 | 40,851 | 48,258 | 37,335 |
+| Members a second | 6.8M | 5.3M | 7.8M | 4.3M | 6.2M | 7.4M | 5.7M |
+| Wrong claims, verdicts or balances | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Slowest refutation, s (at most 2) | 0.84 | 0.83 | 0.88 | 0.81 | 1.36 | 0.61 | 0.57 |
+| The killed replica serves after it answers, s (10) | 9.6 | 7.1 | 8.0 | 8.1 | 5.9 | 8.1 | **19.6** |
+| Longest other outage, s (10) | 0 | 2.8 | 0 | **22.8** | 3.5 | 0 | 0 |
+| Largest lag of a watcher, s (5) | 1.0 | 0.9 | 0.7 | 2.9 | 1.4 | 1.1 | 1.1 |
+| **Counts as capacity** | Yes | Yes | Yes | No | Yes | Yes | No |
+| Times the limit | 2.5 | 2.2 | 2.2 | 3.7 | 2.7 | 2.3 | 2.1 |
+| The archive's longest lag, s (5; not a check) | 2.8 | | 4.5 | **8.5** | **14.1** | 1.9 | |
+| Worst share that a replica's host withheld, % | 7 | 19 | 3 | 58 | 53 | 9 | 7 |
+| Apply on the replicas that stayed up, µs a claim | 7.9 to 10.7 | 9.4 to 13.4 | 8.5 to 11.0 | 13.7 to 31.0 | 8.7 to 18.1 | 8.8 to 10.7 | 11.6 to 12.6 |
+| Replicas' CPU µs a claim | 479 | 541 | Not measured | 709 | 463 | 462 | 547 |
+
+Through the archive all four runs of the new code passed, and one reached 50,000. With packs on the replicas both exceeded 30,000, and one failed a check. Runs 22 and 23 are the only pair of old and new code, and had the same slow machine.
+I lost the killed replica's samples of run 21. A replica's resident memory was 2.5 to 3.4 GiB at the end.
+
+The limit with packs on the replicas is still 26 s, for the 10.8 GB on a replica's disk. Through the archive it is now 18 s, for the ten gateways' links: the smaller log needs 16 s of the leader's.
+
+| Phase, p50; p99 in ms | Run 20 | Run 24 | Run 24: half; 90%; all of the generators had finished, s |
+|---|---|---|---|
+| Plan | 65; 295 | 58; 551 | 39.4; 39.6; 39.6 |
+| Prove | 26; 177 | 43; 362 | 39.5; 39.7; 39.8 |
+| Omission check | 64; 279 | 58; 460 | 39.6; 39.7; 39.8 |
+| Upload, verify and commit | 173; 997 | 147; 1,065 | 40.7; 40.8; 40.8 |
+| Sweep | 571; 1,073 | 340; 787 | 40.9; 40.9; 40.9 |
+| Refute | 168; 662 | 130; 389 | 40.6; 40.7; 40.7 |
+| Settle, beyond the window | 673; 1,355 | 648; 1,345 | 51.4; 51.4; 51.4 |
+| Verdict | 57; 332 | 67; 795 | 51.4; 51.4; 51.4 |
+
+The tail is at most 0.2 s, because the generators share one queue of claims. The returned replica had its missing packs 15 s after run 20, and 3 s after run 21. The other backlogs drained within a second, and the open claims in one window.
+
+| Role in run 20; run 24 | Computing, % | Sending | Disk wait | Stolen: mean (worst) | Waiting | MB/s in, out | CPU µs a claim | Target |
+|---|---|---|---|---|---|---|---|---|
+| Replicas | 30; 41 | 29; 23 | 3; 1 | 9 (19); 4 (9) | 29; 31 | 183, 40; 65, 62 | 541; 462 | 350 |
+| Sources | 19; 23 | 8; 10 | 0 | 5 (42); 5 (13) | 67; 62 | 9, 80; 13, 113 | 805; 699 | 300 |
+| Gateways | 19; 26 | 16; 18 | 0 | 3 (10); 11 (27) | 62; 45 | 118, 106; 167, 74 | 534; 511 | 200 |
+| Watchers | 20; 28 | 6; 7 | 0 | 3 (8); 8 (38) | 71; 57 | 28, 1; 40, 1 | 659; 645 | 120 |
+| Generators | 23; 31 | 18; 22 | 0 | 7 (30); 10 (29) | 52; 37 | 102, 107; 144, 149 | 837; 794 | 150 |
+| SeaweedFS, run 24 | 19 in all | | 1 | 9 (16) | 71 | 42, 9 | | |
+
+Some of these machines lack AVX-512, and no role's CPU time is below the fourth round's. On the same machines, the old code's run 22 took more in every role, but it also lasted longer. The causes of each stage's miss are with the
+[source](proving-cost.md#local-changes-and-their-limit), the [client](claim-parts.md), the [gateway and replicas](replica-cpu.md#what-stands-in-the-way) and the [watchers](watcher-cost.md).
+
+### What stands in the way now
+
+Run 24 sealed these thousands of claims a second:
+
+| Seconds | 1 to 10 | 11 to 19: settlements have begun | 20 to 30: the leader is down | 31 to 39: it returns |
+|---|---|---|---|---|
+| Rate | 57 to 78 | 52 to 68 | 33 to 56 | 17 to 31 |
+
+1. **The crash costs about 10 s of 41.** Settlements and verdicts now take an eighth of the rate, and no longer a third. The returning replica applies 98,000 claims a second (run 19), and the leader slows the log so that it serves within 10 s.
+   No rate above 50,000 is sustained through a crash: the first 20 s at about 65,000 carry the mean.
+2. **Apply takes 8 to 13 µs on these machines,** against 4.1 to 4.4 in its benchmark. A returning replica's apply thread computed for 62% of the time. In a trace of 1.5 s it waited 0.17 s for Pebble's write buffer, mostly to load
+   a refuted claim, and 0.12 s for a processor. Beside it, compactions took 22% of the process, and reading the 40M headers again 13%.
+3. **With packs on the replicas, the pacing ignores the returning replica's disk.** In run 25 its pack writer's queue was full, so its requests for the packs that it needs before it serves failed 11 times. It applied the log in 14.5 s,
+   and had those packs 5 s later, when the load ended. This is a known issue.
+4. **The archive's lag survives the handover.** In run 23 the leader's crash came while the uploader was leaving service. Three replicas took over in turn, 4 s apart, and each started from the same log index, although the packs' cursor advanced.
+   I did not find what held the log's. This is a known issue again.
+5. **Cold sources.** In run 19 they still read 12 MB/s from their disks, and the first seven seconds sealed 39,000 to 51,000 a second.
+
+### A market crash
+
+At 539d575f, with packs on the replicas, a book of 400,000 claims with `false_share` 0.6 was offered at 20,000 a second. The full chain has no ranges for 500,000 such claims. No leader was killed.
+
+It settled **11,683 claims and about 7,000 refutations a second** (target 10,000), which is 58% of the offer (target 80%). The slowest refutation took 1.73 s, and no check failed. So more processors are not enough,
+against the [guess from one machine](market-crash.md#duplicates-and-bursts): sources, gateways and watchers were 59 to 71% idle. The rate swung between 3,000 and 19,000 from one second to the next, and the median sweep took 1.1 s, which suggests
+that the limit on seals for late watchers set it. Apply took 60 to 90 µs for each refutation, with its share of the seals, and was busy for half of the run. The leader got 1.5 requests for each refutation that it accepted.
