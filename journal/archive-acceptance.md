@@ -6,13 +6,13 @@ Each target for long histories, with its evidence. Runs used four cores of a bus
 
 | Requirement | Evidence | Result |
 |---|---|---|
-| An empty replica serves 6M claims within 120 s, under 70% of the peak | Earlier, 31 to 37 s at 1,000 claims a second. Now 23 s for 1M claims with their positions, beside a book at that rate with all roles on the four cores. `run-book-host` has the steps `age` and `wipe` for the full load. | Not measured here at that load |
-| It copies at 70% of the spare link or disk | 275 MB/s within one process, where the scan and the table writer each take one thread. That exceeds a link of 229 MB/s. | Not measured on a link |
+| An empty replica serves 6M claims within 120 s, under 70% of the peak | [74 s on separate machines](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load), at 35,000 claims a second. The load ended 18 s before that. | Met in one run |
+| It copies at 70% of the spare link or disk | 275 MB/s within one process, where the scan and the table writer each take one thread. [170 MB/s in that run](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load). | Missed: half of the link |
 | Hot bytes a claim | 665 MiB on disk for 1M evicted claims of the standard mix. A further claim adds 1.2 kB to a snapshot, of which 0.5 kB are positions. | Reported |
 | Ten times as many large claims take at most twice as long | 8.2, 6.6, 6.2 s against 5.1, 3.8, 4.1 s, alternating, for 1M claims: 1.5 to 1.7 times | Met |
 | A returning replica copies at most 1.5 times the state that it missed | `BenchmarkSnapshot`: 1.05 to 1.14 times, for 13 to 128 MB. Against the log, which has shrunk, it is 1.7 to 1.9 times. | Met |
 | `cluster add` and `remove` are as fast as a rebuild | Earlier, 1.6 and 0.3 s against 2.4 s, with eviction. Without it, `add` copies every pack, and `remove` has them read. | Met with eviction only |
-| The loss of the site costs at most 5 s, with an alert | [A slow writer](log-archive.md#a-slow-writer): 2.5 to 3.4 s through crashes and damage. `BcrArchiveLagging`. One run on an overloaded machine had 11.7 s. | Met while the archive keeps up; not measured here at the peak |
+| The loss of the site costs at most 5 s, with an alert | [A slow writer](log-archive.md#a-slow-writer): 2.5 to 3.4 s through crashes and damage. `BcrArchiveLagging`. One run on an overloaded machine had 11.7 s. | Missed at the peak in [one run of four](whole-book-with-packs.md#fifth-round), with 14 s |
 | A restore reaches a position or a time | `TestRestoreReachesEveryPosition`, `TestRestoreStopsAtATime`, `TestEachReplicaRestoresThePlannedPosition` | Met |
 | It serves as fast as a rebuild | [7.6 to 8.3 s against 5.8 to 6.3 s](log-archive.md#a-restore-that-is-as-fast-as-a-rebuild), of which 1.7 s are the first election | Missed by that election |
 | `bcr audit` continues, in 1 GiB | `TestAuditContinuesFromTheCheckpointOfAnInterruptedOne`. Earlier, 651 MiB for 8M claims. | Met |

@@ -1,25 +1,25 @@
 # Source lines since v0.5.0
 
-These are the lines of Go files, with comments and blank lines and without generated protobuf code, at a05afb7 (v0.5.0) and 539d575f. `git grep -c '' COMMIT -- '*.go'` counts them, and *tests* are the `_test.go` files.
+These are the lines of Go files, with comments and blank lines and without generated protobuf code, at a05afb7 (v0.5.0) and HEAD. `git grep -c '' COMMIT -- '*.go'` counts them, and *tests* are the `_test.go` files.
 
 | Packages | Source before | After | Tests before | After | Deleted or moved |
 |---|---|---|---|---|---|
-| `internal/node` | 13,881 | 20,542 | 10,381 | 14,314 | The store and the copier of single bodies (2,775 lines), for [packs](packs.md) |
-| `internal/registry` | 12,269 | 19,956 | 9,074 | 12,881 | The layout of [state format 4](format-5.md), apart from its migration |
+| `internal/node` | 13,881 | 20,703 | 10,381 | 14,487 | The store and the copier of single bodies (2,775 lines), for [packs](packs.md) |
+| `internal/registry` | 12,269 | 19,910 | 9,074 | 13,046 | The layout of [state format 4](format-5.md), apart from its migration |
 | `cmd` | 9,712 | 12,991 | 3,949 | 4,458 | Policy upgrades and revocations moved to `internal/ops` |
 | `internal/source` | 6,494 | 9,204 | 4,654 | 6,208 |  |
-| `internal/consensus` | 7,691 | 8,921 | 1,691 | 1,828 | The leader's latency and commit-delay checks (200), for [credited time](leader-credit.md); batches by entries (37) |
+| `internal/consensus` | 7,691 | 8,929 | 1,691 | 1,828 | The leader's latency and commit-delay checks (200), for [credited time](leader-credit.md); batches by entries (37) |
 | `internal/index` | 6,984 | 7,891 | 3,006 | 3,423 |  |
 | `client`, `internal/urllist` | 3,752 | 6,441 | 3,242 | 4,829 | The client's own planning (280), for [`PlanClaims`](planning.md) |
 | `internal/rpc` | 4,452 | 4,739 | 3,150 | 3,338 |  |
 | `internal/watcher`, `internal/keeper` | 4,051 | 4,583 | 3,324 | 3,781 |  |
 | `internal/ops` | 1,987 | 3,561 | 367 | 766 |  |
-| `internal/base`, `internal/encoding` | 2,748 | 3,669 | 725 | 1,077 |  |
-| The other public packages | 6,838 | 8,251 | 2,753 | 3,483 |  |
-| Test tools: `internal/testkit`, `test`, `bench`, `typescript` | 17,924 | 23,249 | 6,627 | 11,446 |  |
-| **All** | 98,783 | 133,998 | 52,943 | 71,832 |  |
+| `internal/base`, `internal/encoding` | 2,748 | 3,673 | 725 | 1,077 |  |
+| The other public packages | 6,838 | 8,249 | 2,753 | 3,483 |  |
+| Test tools: `internal/testkit`, `test`, `bench`, `typescript` | 17,924 | 23,249 | 6,627 | 11,476 |  |
+| **All** | 98,783 | 134,123 | 52,943 | 72,200 |  |
 
-**The source grew by a third, although the aim was to leave less to read.** It gained 48,945 lines and lost 13,730 (`git diff -M --shortstat`), which include lines that moved between files. The tests gained 22,011 and lost 3,122.
+**The source grew by a third, although the aim was to leave less to read.** It gained 49,069 lines and lost 13,729 (`git diff -M --shortstat`), which include lines that moved between files. The tests gained 22,379 and lost 3,122.
 The last column names only the larger deletions.
 
 ## What could still be deleted

@@ -326,3 +326,11 @@ At 539d575f, with packs on the replicas, a book of 400,000 claims with `false_sh
 It settled **11,683 claims and about 7,000 refutations a second** (target 10,000), which is 58% of the offer (target 80%). The slowest refutation took 1.73 s, and no check failed. So more processors are not enough,
 against the [guess from one machine](market-crash.md#duplicates-and-bursts): sources, gateways and watchers were 59 to 71% idle. The rate swung between 3,000 and 19,000 from one second to the next, and the median sweep took 1.1 s, which suggests
 that the limit on seals for late watchers set it. Apply took 60 to 90 µs for each refutation, with its share of the seals, and was busy for half of the run. The leader got 1.5 requests for each refutation that it accepted.
+
+### A rebuild of 6M claims under load
+
+At 75b89b83, the registry began with 6M old claims whose positions were evicted, written directly by the step `age`. The book then ran through the archive at 35,000 a second, which is 70% of the best run. A follower lost its disk 2 s into it.
+
+**It served after 74 s** (target 120), and the others kept the offered rate, with a seal p99 of 0.75 s. The load ended 56 s into that time, when the copy had nearly ended, so the last 18 s, which mostly applied the log of the copy's duration, had no load.
+A longer load would have lengthened them. The state had 4,719 MiB, or 0.82 kB a claim, and the replica received about 8,000 MiB in 50 s, the new log included. That is 170 MB/s, or half of a link of 335 to 391 (target 70% of the spare link): the sender, which also served reads,
+sent 188 MB/s in the mean. The archive's lag stayed within 3.2 s. The only failed check was the expected one, of a replica that is out of service for over 10 s.
