@@ -105,6 +105,7 @@ func Generate(ctx context.Context, book *Book, config *workload.Workload, target
 		sendLoad()
 	}
 	g.result.Records = slices.DeleteFunc(g.records, func(record ClaimRecord) bool { return record.Start == 0 })
+	g.monitor.sampleRegistry(ctx) // The last sample must follow the last settlement.
 	last, deadline := g.monitor.getLatestSample(), time.Now().Add(drainTimeout)
 	for ctx.Err() == nil && !g.monitor.hasDrained(last) && time.Now().Before(deadline) {
 		_ = wait.Sleep(ctx, replicaInterval) // The loop ends with ctx.
