@@ -66,6 +66,9 @@ The workload is unchanged, with its kill. The runs alternated on one chain, afte
 The median exceeds 10,000, without a margin, and one run does not. 539d575f also has cheaper proofs, seals and sweeps. No setting or overload used more than about 26 cores, so 12,000 a second need 2,170 µs a claim, against 2,490 to 2,600.
 The replicas are half of that, and their profile is flat: peer connections take 13%, storing packs 10%, Raft and its log 10%, and the proven set 8%.
 
+A second series, on another machine and after one warm-up of each, alternated 838f8c8a with v0.5.0: **9,967, 10,362 and 9,800** against 2,176, 2,395 and 2,314 (warm-ups: 9,467 and 1,916). No run had a violation.
+So three of the six timed runs miss the target.
+
 ## Rejected: the omission check before the proof
 
 A claim makes four calls of replicas, and the check after the proof is one. In 612a0f33 the plan listed the required members, and a claim without a plan read them beside its proof. An event can be

@@ -55,3 +55,29 @@ A success now ends the bypass in any case (`TestSuccessEndsTheBypassOfTheGateway
 - A torn block. These power losses keep whole blocks of 4 KiB, and any fsync saves all earlier creations and renames, so a missing fsync of a directory can go unseen. The harness simulates torn writes.
 - A power loss of the archive under load. The first audit after one, in series 2, was ended at 63% by a timeout of 200 s, without a result.
 - Over 600 claims a second, a membership change, old disks, source shards and several chains.
+
+## Repeat on 838f8c8a
+
+After series 3, the writing of claims moved beside apply, and the seal's encoding, the pacing and the archive's uploader changed. Do the promises still hold? The machines and the method were the same, and each run was made once.
+
+| Series | Load | Power losses of all five | Other faults |
+|---|---|---|---|
+| 4 | 200 s | 6 | Power losses of the leader, of two, of a third while those are down, and of the source. Others within 0.3 s of the start of a snapshot, the discovery of the leader or the end of a recovery, also with an empty disk. Two replicas lose power during a partition. All five lose power while two are down, and one returns empty. All five and the source lose power together. |
+| 5 | 280 s | 7 | As in 4. In the second cluster, a machine is then destroyed and replaced, and all five lose power about 12 s after its recovery. After the load, the archive's machine loses power, and the audit and the restore are repeated. |
+
+| Series | Limits | Archive | Workload | Sealed claims | Restarts of a replica | Snapshots begun | Conditions | Longest write gap, s |
+|---|---|---|---|---|---|---|---|---|
+| 4 | Real | SeaweedFS | `running-large-claims` | 111,829 | 38 | 2 | 2,914,180 | 3.2 |
+| 4 | Real | No | The same | 111,683 | 38 | 2 | 2,904,749 | 3.1 |
+| 4 | Small | SeaweedFS | `running-cluster` | 74,108 | 38 | 8 | 5,400,783 | 3.0 |
+| 5 | Real | No | `running-cluster` | 154,468 | 43 | 0 | 10,889,223 | 3.8 |
+| 5 | Small | No | The same | 103,757 | 44 | 9 | 7,532,940 | 3.5 |
+| 5 | Small | SeaweedFS | The same | 104,289 | 43 | 8 | 7,586,752 | 2.9 |
+
+No run had a violation or a false final claim. All seven audits passed with five equal hashes, and all four restores had at least the audited number of claims. No daemon exited by itself, and no replica logged a damaged file or a repair.
+After its last restart, one gateway of the first run sent 76 MB to the archive and 7 MB to the replicas, so the direct route was in use.
+
+As before, the source discarded unsynced tails of its index. With the small retained log, the archived log had 4 and 5 gaps of 1,600 to 2,100 entries. At the real limits it had none.
+
+With large claims, the longest write gaps were 3.1 and 3.2 s, against 2.5 to 2.8 s in series 2 and 3. The schedules and the machines differ, so these single runs do not show whether the code is the cause.
+The list under "Not checked" still applies.
