@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,7 @@ import (
 )
 
 const (
-	mixedWriterCount = 256
-	bulkWriterCount  = 16
+	bulkWriterCount = 16
 	// Each small put stands for a refutation, and each read value for a verdict.
 	smallPutRate   = 100
 	smallValueSize = 256
@@ -36,11 +36,11 @@ const (
 type report struct {
 	// Submissions stores the requests of the standard mix, and Bodies only their compressed members.
 	Submissions throughput `json:"submissions"`
-	Bodies      throughput `json:"compressed_bodies"`
+	Bodies      throughput `json:"compressed_bodies,omitzero"`
 	// The bulk figures are the same for claims of 10,000 members.
-	BulkSubmissions bulkResult `json:"bulk_submissions"`
-	BulkBodies      bulkResult `json:"bulk_compressed_bodies"`
-	Gets            throughput `json:"linearizable_gets"`
+	BulkSubmissions bulkResult `json:"bulk_submissions,omitzero"`
+	BulkBodies      bulkResult `json:"bulk_compressed_bodies,omitzero"`
+	Gets            throughput `json:"linearizable_gets,omitzero"`
 }
 
 // throughput is the result of a closed loop, with no latency limit and no failure: an upper bound on capacity.
@@ -56,17 +56,22 @@ type bulkResult struct {
 
 type benchmark struct {
 	workloadDirectory, dataDirectory string
+	endpoints                        string
+	writerCount                      int
 	duration                         time.Duration
 	coresPerNode                     int
 	report                           report
 }
 
 func (b *benchmark) runBenchmark(ctx context.Context) error {
-	cores, err := affinity.AssignCores(nodeCount, b.coresPerNode)
+	mixed, err := prepareValues(ctx, filepath.Join(b.workloadDirectory, "peak.json"), mixedClaimCount)
 	if err != nil {
 		return err
 	}
-	mixed, err := prepareValues(ctx, filepath.Join(b.workloadDirectory, "peak.json"), mixedClaimCount)
+	if b.endpoints != "" {
+		return b.measureRunningCluster(ctx, mixed.submissions)
+	}
+	cores, err := affinity.AssignCores(nodeCount, b.coresPerNode)
 	if err != nil {
 		return err
 	}
@@ -79,9 +84,9 @@ func (b *benchmark) runBenchmark(ctx context.Context) error {
 	}
 	for _, measure := range []func(*cluster){
 		func(nodes *cluster) {
-			b.report.Submissions = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.submissions)
+			b.report.Submissions = b.measurePuts(ctx, nodes, b.writerCount, mixed.submissions)
 		},
-		func(nodes *cluster) { b.report.Bodies = b.measurePuts(ctx, nodes, mixedWriterCount, mixed.bodies) },
+		func(nodes *cluster) { b.report.Bodies = b.measurePuts(ctx, nodes, b.writerCount, mixed.bodies) },
 		func(nodes *cluster) { b.report.BulkSubmissions = b.measureBulk(ctx, nodes, bulk.submissions) },
 		func(nodes *cluster) { b.report.BulkBodies = b.measureBulk(ctx, nodes, bulk.bodies) },
 		func(nodes *cluster) { b.report.Gets, err = b.measureGets(ctx, nodes) },
@@ -91,6 +96,21 @@ func (b *benchmark) runBenchmark(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, ctx.Err())
+}
+
+func (b *benchmark) measureRunningCluster(ctx context.Context, submissions []string) error {
+	var nodes cluster
+	defer nodes.stopNodes()
+	for clientURL := range strings.SplitSeq(b.endpoints, ",") {
+		if err := nodes.addClient(clientURL); err != nil {
+			return err
+		}
+	}
+	if err := nodes.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	b.report.Submissions = b.measurePuts(ctx, &nodes, b.writerCount, submissions)
+	return ctx.Err()
 }
 
 func (b *benchmark) runOnNewCluster(ctx context.Context, cores affinity.Assignment, measure func(*cluster)) error {

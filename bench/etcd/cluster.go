@@ -58,13 +58,19 @@ func (c *cluster) startNodes(ctx context.Context, directory string, cores affini
 			return err
 		}
 		c.processes = append(c.processes, command)
-		client, err := clientv3.New(clientv3.Config{Endpoints: []string{clientURL}, MaxCallSendMsgSize: maxRequestBytes, Logger: zap.NewNop()})
-		if err != nil {
+		if err := c.addClient(clientURL); err != nil {
 			return err
 		}
-		c.clients = append(c.clients, client)
 	}
 	return c.waitUntilReady(ctx)
+}
+
+func (c *cluster) addClient(clientURL string) error {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{clientURL}, MaxCallSendMsgSize: maxRequestBytes, Logger: zap.NewNop()})
+	if err == nil {
+		c.clients = append(c.clients, client)
+	}
+	return err
 }
 
 func (c *cluster) waitUntilReady(ctx context.Context) error {
@@ -79,7 +85,7 @@ func (c *cluster) waitUntilReady(ctx context.Context) error {
 }
 
 // getClient spreads consecutive indexes over the nodes, as the harness does over replicas.
-func (c *cluster) getClient(index int) *clientv3.Client { return c.clients[index%nodeCount] }
+func (c *cluster) getClient(index int) *clientv3.Client { return c.clients[index%len(c.clients)] }
 
 func (c *cluster) stopNodes() {
 	for _, client := range c.clients {

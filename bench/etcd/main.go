@@ -28,6 +28,8 @@ func main() {
 	flag.StringVar(&bench.dataDirectory, "dir", "", "existing `directory` for temporary data (default: $TMPDIR)")
 	flag.DurationVar(&bench.duration, "duration", 10*time.Second, "duration of each measurement; etcd writes up to 2 GB each second")
 	flag.IntVar(&bench.coresPerNode, "cores-per-replica", 4, "cores that each node is pinned to; 0 pins nothing")
+	flag.StringVar(&bench.endpoints, "endpoints", "", "client `URLs` of a running cluster, separated by commas; only submissions are then measured")
+	flag.IntVar(&bench.writerCount, "writers", 256, "concurrent puts of the standard mix")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := bench.runBenchmark(ctx)
