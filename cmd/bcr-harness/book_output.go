@@ -39,6 +39,9 @@ func printFullBook(output io.Writer, report *fullbook.Report) {
 		fmt.Fprintf(output, "%s\t%d\t%.1f\n", backlog.Name, backlog.Count, backlog.DrainMs/1000)
 	}
 	fmt.Fprintln(output)
+	if repeated := report.RepeatedVerdicts; repeated.Latency.Count > 0 {
+		fmt.Fprintf(output, "repeated verdicts\t%.0f a second, p50 %.2f ms, p99 %.1f ms\n", repeated.PerSecond, repeated.Latency.P50, repeated.Latency.P99)
+	}
 	for _, leader := range report.Leaders {
 		fmt.Fprintf(output, "leader\treplica %d in term %d, from %.1f s\n", leader.ReplicaID, leader.Term, leader.StartMs/1000)
 	}

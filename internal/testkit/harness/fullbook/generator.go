@@ -68,7 +68,8 @@ type generator struct {
 	monitor *monitor
 
 	sealedCount, verdictCount atomic.Int64
-	// mutex guards Calls and RetryCounts of result.
+	answered                  answeredClaims
+	// mutex guards Calls, RetryCounts and RepeatLatencies of result.
 	mutex  sync.Mutex
 	result *Result
 }
@@ -121,6 +122,7 @@ func newGenerator(ctx context.Context, book *Book, config *workload.Workload, ta
 		BookDigest: book.computeDigest(), RegistryID: target.Genesis.RegistryID, GatewayURLs: target.GatewayURLs,
 		RetryCounts: map[string]int{}, ReplicaSamples: map[string][]ReplicaSample{}, WatcherSamples: map[string][]WatcherSample{},
 	}}
+	g.answered.hasClaim = make(chan struct{})
 	if g.truth, err = newGroundTruth(book.Chain); err != nil {
 		return nil, err
 	}
@@ -186,8 +188,10 @@ func (g *generator) sendLoad(ctx context.Context, registry *client.Client) {
 			g.Logger.Warn("took no further chunk", "error", err)
 		}
 	})()
+	stopRepeats := load.StartTask(ctx, func(scheduleContext context.Context) { g.repeatVerdicts(ctx, scheduleContext) })
 	load.RunConcurrently(g.workload.BorrowerCount, func(int) { g.runBorrower(ctx, claimIndexes, sealedIndexes) })
 	close(sealedIndexes)
+	stopRepeats()
 	lenders.Wait()
 	g.result.CPUTime = ReadCPUTime() - startCPUTime
 }

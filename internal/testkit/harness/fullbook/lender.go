@@ -101,6 +101,7 @@ func (g *generator) runLender(ctx context.Context, settledIndexes <-chan int) {
 		record.VerdictStart = g.getElapsed()
 		if g.repeatCall(ctx, "verdict", claimIndex, func() error { return g.readVerdict(ctx, claimIndex, record) }) {
 			g.verdictCount.Add(1)
+			g.answered.addClaim(claimIndex)
 		}
 	}
 }

@@ -34,14 +34,15 @@ type Report struct {
 	GeneratorMicrosecondsPerClaim float64 `json:"generator_microseconds_per_claim"`
 	CheckSeconds                  float64 `json:"check_seconds"`
 
-	Phases        []Phase           `json:"phases"`
-	GatewayPhases []GatewayPhase    `json:"gateway_phases"`
-	Generators    []GeneratorReport `json:"generators"`
-	Leaders       []Leader          `json:"leaders"`
-	Outages       []Outage          `json:"outages"`
-	Watchers      []WatcherProcess  `json:"watchers"`
-	Backlogs      []Backlog         `json:"backlogs"`
-	Timeline      []Second          `json:"timeline"`
+	Phases           []Phase           `json:"phases"`
+	RepeatedVerdicts RepeatedVerdicts  `json:"repeated_verdicts,omitzero"`
+	GatewayPhases    []GatewayPhase    `json:"gateway_phases"`
+	Generators       []GeneratorReport `json:"generators"`
+	Leaders          []Leader          `json:"leaders"`
+	Outages          []Outage          `json:"outages"`
+	Watchers         []WatcherProcess  `json:"watchers"`
+	Backlogs         []Backlog         `json:"backlogs"`
+	Timeline         []Second          `json:"timeline"`
 
 	// Checks are about right answers, and CapacityChecks about keeping up. A violation of either fails the run.
 	Checks         checker.Results `json:"checks"`
@@ -92,7 +93,7 @@ func BuildReport(ctx context.Context, book *Book, config *workload.Workload, tar
 		return nil, err
 	}
 	defer cluster.Close()
-	report := &Report{Book: book.Summarize()}
+	report := &Report{Book: book.Summarize(), RepeatedVerdicts: summarizeRepeats(results)}
 	if report.Checks, err = merged.checkAnswers(ctx, cluster.Registry, target); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -91,6 +92,25 @@ func TestSeveralGeneratorsGiveOneCheckedReport(t *testing.T) {
 		require.NotEmpty(t, report.Leaders)
 		require.Len(t, report.GatewayPhases, 2)
 		require.Positive(t, report.GatewayPhases[1].Latency.P50)
+	})
+
+	t.Run("a repeated verdict is timed, and compared with the first", func(t *testing.T) {
+		const expectedCount = 20
+		for _, expectedViolationCount := range []int{0, expectedCount} {
+			repeating, record := *config, results[0].Records[0]
+			repeating.ReadRate, repeating.Duration.Duration = 4*expectedCount, time.Second/4
+			g, err := newGenerator(t.Context(), book, &repeating, target, Options{Logger: slog.New(slog.DiscardHandler)})
+			require.NoError(t, err)
+			t.Cleanup(func() { g.client.Close() })
+			if expectedViolationCount > 0 {
+				record.VerdictKind = bcrv1.VerdictKind_VERDICT_KIND_PENDING
+			}
+			g.records[record.ClaimIndex] = record
+			g.answered.addClaim(record.ClaimIndex)
+			g.repeatVerdicts(t.Context(), t.Context())
+			require.Equal(t, expectedViolationCount, g.result.Calls.ViolationCount)
+			require.Equal(t, expectedCount, summarizeRepeats([]*Result{g.result}).Latency.Count)
+		}
 	})
 
 	t.Run("a missing, repeated or foreign result fails the run", func(t *testing.T) {

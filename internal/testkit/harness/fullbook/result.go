@@ -23,6 +23,9 @@ type Result struct {
 	RetryCounts map[string]int
 	// CPUTime is that of the process, from the first claim to the last verdict.
 	CPUTime time.Duration
+	// RepeatLatencies has one element for each repeated verdict. Those were read during RepeatDuration.
+	RepeatLatencies []time.Duration
+	RepeatDuration  time.Duration
 
 	RegistrySamples []RegistrySample
 	// These hold the samples of each process by its URL.
