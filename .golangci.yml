@@ -36,7 +36,7 @@ linters:
           files: ["${base-path}/internal/index/**", "!$test"]
           deny: [*cmd, *testkit, *ops, *node, &watcher {pkg: github.com/wuyan-lending/bcr/internal/watcher}, &keeper {pkg: github.com/wuyan-lending/bcr/internal/keeper}, &source {pkg: github.com/wuyan-lending/bcr/internal/source}]
         registry:
-          files: ["${base-path}/internal/registry/**", "!$test"]
+          files: ["${base-path}/internal/registry/**", "${base-path}/internal/migration/**", "!$test"]
           deny: [*cmd, *testkit, *ops, *node, *watcher, *keeper, *source, &index {pkg: github.com/wuyan-lending/bcr/internal/index}]
         consensus:
           files: ["${base-path}/internal/consensus/**", "!$test"]

@@ -8,11 +8,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/claim"
+	"github.com/wuyan-lending/bcr/internal/migration"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/fingerprint"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
 	"github.com/wuyan-lending/bcr/internal/registry/matchindex"
-	"github.com/wuyan-lending/bcr/internal/registry/migration"
 	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
 	"github.com/wuyan-lending/bcr/internal/registry/snapshotstream"
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
@@ -26,7 +26,7 @@ const derivedPerTransaction = 4096
 func (s *Store) upgradeGeneration(earlier *database) error {
 	start := time.Now()
 	s.config.Logger.Info("copying the state into the current format", "directory", earlier.directory, "format", statedir.FormatVersion)
-	source := migration.Directory{FS: s.config.FS, Path: earlier.directory, Database: earlier.pebble}
+	source := migration.StateDirectory{FS: s.config.FS, Path: earlier.directory, Database: earlier.pebble}
 	err := s.createGeneration(func(db *database) error {
 		return cmp.Or(s.fillFromEarlierFormat(db, source.ScanPairs), earlier.CheckHealth())
 	})

@@ -2,16 +2,14 @@ package watcher
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
-	"os"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/wuyan-lending/bcr/internal/base/statefile"
+	"github.com/wuyan-lending/bcr/internal/migration"
 )
 
 // cursor is a watcher's position in the sweep feed. The zero value stands for the oldest open claim.
@@ -43,10 +41,16 @@ func (w *Watcher) hashSigningIndex() common.Hash {
 // loadCursor returns the zero cursor if there is no file, and firstClaimCursor with an error.
 func (w *Watcher) loadCursor() (cursor, error) {
 	var file cursorFile
-	switch err := statefile.Load(w.CursorPath, &file); {
+	err := statefile.Load(w.CursorPath, &file)
+	if err != nil {
+		if earlier, isValid := migration.LoadWatcherCursor(w.CursorPath); isValid {
+			file, err = cursorFile{RegistryID: earlier.RegistryID, cursor: cursor{earlier.RegistryEpoch, earlier.Sequence, earlier.Sequence}}, nil
+		}
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return cursor{}, nil
-	case err != nil && !file.loadUnwrapped(w.CursorPath):
+	case err != nil:
 		return firstClaimCursor, err
 	case file.RegistryID != w.Genesis.RegistryID:
 		return firstClaimCursor, fmt.Errorf("%s has registry_id %s; expected %s", w.CursorPath, file.RegistryID, w.Genesis.RegistryID)
@@ -67,18 +71,4 @@ func (w *Watcher) saveCursor(position cursor) (isSaved bool) {
 		w.logWarning("the cursor could not be saved", err)
 	}
 	return err == nil
-}
-
-// loadUnwrapped loads the file of v0.1.0 and v0.2.0, which has its own checksum in place of statefile's envelope.
-func (f *cursorFile) loadUnwrapped(path string) (isValid bool) {
-	var file struct {
-		cursorFile
-		Checksum uint32 `json:"checksum"`
-	}
-	if content, err := os.ReadFile(path); err != nil || json.Unmarshal(content, &file) != nil {
-		return false
-	}
-	*f = file.cursorFile
-	f.OpenSequence = f.Sequence
-	return file.Checksum == crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d", f.RegistryEpoch, f.Sequence))
 }

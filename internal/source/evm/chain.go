@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/internal/base/filesystem"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
+	"github.com/wuyan-lending/bcr/internal/migration"
 	"github.com/wuyan-lending/bcr/internal/source/recordlog"
 	"github.com/wuyan-lending/bcr/ledger"
 )
@@ -46,7 +47,8 @@ func OpenChain(ctx context.Context, dataDirectory string, firstHeight uint64, en
 	if err := chain.resolveOrigin(); err != nil {
 		return nil, errors.Join(err, records.Close())
 	}
-	if err := chain.migrateDatabase(ctx, directory); err != nil {
+	store := migration.BlockStore{FirstHeight: firstHeight, NextHeight: records.NextHeight(), AppendBlocks: chain.appendRecords}
+	if err := migration.MoveBlocks(ctx, directory, store); err != nil {
 		return nil, errors.Join(fmt.Errorf("migrate %s: %w", directory, err), records.Close())
 	}
 	return chain, nil

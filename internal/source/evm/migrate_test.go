@@ -17,7 +17,7 @@ import (
 
 // writeDatabase stores blocks as v0.1.0 and v0.2.0 do.
 func writeDatabase(t *testing.T, directory string, blocks []ledger.Block) {
-	database, err := pebble.Open(directory, &pebble.Options{Logger: errorOnlyLogger{pebble.DefaultLogger}})
+	database, err := pebble.Open(directory, &pebble.Options{})
 	require.NoError(t, err)
 	for _, block := range blocks {
 		require.NoError(t, database.Set(binary.BigEndian.AppendUint64(nil, block.Height), block.AppendPacked([]byte{1}), pebble.Sync))
@@ -44,7 +44,7 @@ func TestMigrationKeepsEveryBlockAfterAnInterruption(t *testing.T) {
 		"between batches": func(t *testing.T, directory string) { copyBlocks(t, directory, 1) },
 		"while deleting": func(t *testing.T, directory string) {
 			copyBlocks(t, directory, len(blocks))
-			require.NoError(t, os.WriteFile(filepath.Join(directory, copiedMarkerFile), nil, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "COPIED"), nil, 0o600))
 			require.NoError(t, os.Remove(filepath.Join(directory, "MANIFEST-000001")))
 		},
 	} {

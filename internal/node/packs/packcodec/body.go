@@ -2,28 +2,20 @@ package packcodec
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/encoding/bodycodec"
+	"github.com/wuyan-lending/bcr/internal/migration"
 )
-
-// getZstdDecoder returns the decoder of the bodies that v0.1.0 wrote. No zstd frame starts with bodycodec.BodyFormat.
-var getZstdDecoder = sync.OnceValue(func() *zstd.Decoder {
-	// The constructor fails only for invalid options.
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(bodycodec.MaxMembersSize))
-	return decoder
-})
 
 // DecompressBody returns the packed members in a body. It fails if they exceed bodycodec.MaxMembersSize.
 func DecompressBody(body []byte) (members []byte, err error) {
 	if len(body) > 0 && body[0] == bodycodec.BodyFormat {
 		members, err = bodycodec.DecompressBody(body)
 	} else {
-		members, err = getZstdDecoder().DecodeAll(body, nil)
+		members, err = migration.DecompressZstdBody(body)
 	}
 	if err != nil {
 		// err is not wrapped, because its reason would blame the request for a corrupt stored body.

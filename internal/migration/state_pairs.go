@@ -1,9 +1,3 @@
-// Package migration reads the states of format versions 1 to 4, from a snapshot or from a directory, and converts their pairs
-// to the current format. It is the only code that knows those formats, and runs once for each replica or backup. It also
-// converts the commands and results of earlier rules versions, for the replay of their logs.
-//
-// It drops the tables that indexed the claims, and the registry derives their successors from the remaining pairs. The result
-// equals the state that the current code reaches by applying the same log, so replicas may be upgraded at different indexes.
 package migration
 
 import (
@@ -39,6 +33,9 @@ func makeKey(table byte, number uint64) []byte {
 
 // ConvertPairs returns a visitor of the pairs of an earlier format, in key order. It passes those of the current format to add,
 // in key order within each table.
+//
+// It drops the tables that indexed the claims, and the registry derives their successors from the remaining pairs. The result
+// equals the state that the current code reaches by applying the same log, so replicas may be upgraded at different indexes.
 func ConvertPairs(add snapshotstream.Visitor) snapshotstream.Visitor {
 	converter := &claimConverter{add: add}
 	return func(key, value []byte) error {

@@ -27,15 +27,15 @@ var loggedTables = [...]struct {
 	name  string
 }{{inlineBodyTable, "inline-bodies"}, {claimTable, "claims"}, {positionsTable, "positions"}}
 
-// Directory is the files of a state of an earlier format.
-type Directory struct {
+// StateDirectory is the files of a state of an earlier format.
+type StateDirectory struct {
 	FS       vfs.FS
 	Path     string
 	Database *pebble.DB
 }
 
 // ScanPairs visits the pairs that a snapshot of the state would have. It changes no file.
-func (d Directory) ScanPairs(visit snapshotstream.Visitor) error {
+func (d StateDirectory) ScanPairs(visit snapshotstream.Visitor) error {
 	baseSequence, lastSequence, err := d.findLoggedClaims()
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (d Directory) ScanPairs(visit snapshotstream.Visitor) error {
 }
 
 // findLoggedClaims returns the range of the claims in the append-only files: after baseSequence and through lastSequence.
-func (d Directory) findLoggedClaims() (baseSequence, lastSequence uint64, _ error) {
+func (d StateDirectory) findLoggedClaims() (baseSequence, lastSequence uint64, _ error) {
 	iterator, err := d.Database.NewIter(nil)
 	if err != nil {
 		return 0, 0, err
@@ -76,7 +76,7 @@ func (d Directory) findLoggedClaims() (baseSequence, lastSequence uint64, _ erro
 	return baseSequence, lastSequence, cmp.Or(err, iterator.Close())
 }
 
-func (d Directory) scanRange(lower, upper []byte, visit snapshotstream.Visitor) error {
+func (d StateDirectory) scanRange(lower, upper []byte, visit snapshotstream.Visitor) error {
 	iterator, err := d.Database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err

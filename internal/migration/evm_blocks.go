@@ -1,4 +1,4 @@
-package evm
+package migration
 
 import (
 	"bytes"
@@ -19,10 +19,10 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// Through v0.2.0, blocksDirectory was a Pebble database that maps a big-endian height to databaseFormat and the packed block.
+// Through v0.2.0, an EVM source's blocks were a Pebble database that maps a big-endian height to databaseFormat and the packed block.
 const (
-	databaseFormat     = 1
-	migrationBatchSize = 2048
+	databaseFormat = 1
+	blockBatchSize = 2048
 	// copiedMarkerFile exists from when every block is copied until the database's files are deleted.
 	copiedMarkerFile = "COPIED"
 )
@@ -32,9 +32,17 @@ type errorOnlyLogger struct{ pebble.Logger }
 
 func (errorOnlyLogger) Infof(string, ...any) {}
 
-// migrateDatabase copies the blocks of the database in directory, if there is one, and then deletes it. After an
+// BlockStore is the destination of MoveBlocks.
+type BlockStore struct {
+	// NextHeight follows the blocks that are stored already, which begin at FirstHeight.
+	FirstHeight, NextHeight uint64
+	// AppendBlocks durably stores blockCount blocks from fromHeight. It may call getBlock concurrently.
+	AppendBlocks func(ctx context.Context, fromHeight uint64, blockCount int, getBlock func(index int) (*ledger.Block, error)) error
+}
+
+// MoveBlocks copies the blocks of the database in directory, if there is one, to store, and then deletes it. After an
 // interruption, another call resumes.
-func (c *Chain) migrateDatabase(ctx context.Context, directory string) error {
+func MoveBlocks(ctx context.Context, directory string, store BlockStore) error {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
@@ -46,7 +54,7 @@ func (c *Chain) migrateDatabase(ctx context.Context, directory string) error {
 		if !hasManifest {
 			return nil
 		}
-		if err := c.copyDatabase(ctx, directory); err != nil {
+		if err := copyBlocks(ctx, directory, store); err != nil {
 			return err
 		}
 		if err := filesystem.ReplaceFile(markerPath, nil, 0o644); err != nil {
@@ -61,7 +69,7 @@ func (c *Chain) migrateDatabase(ctx context.Context, directory string) error {
 	return os.Remove(markerPath)
 }
 
-func (c *Chain) copyDatabase(ctx context.Context, directory string) error {
+func copyBlocks(ctx context.Context, directory string, store BlockStore) error {
 	database, err := pebble.Open(directory, &pebble.Options{ReadOnly: true, Logger: errorOnlyLogger{pebble.DefaultLogger}})
 	if err != nil {
 		return err
@@ -71,17 +79,17 @@ func (c *Chain) copyDatabase(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	endHeight := c.firstHeight
+	endHeight := store.FirstHeight
 	if iterator.Last() {
 		endHeight = binary.BigEndian.Uint64(iterator.Key()) + 1
 	}
 	progressLogs := rate.Sometimes{Interval: 10 * time.Second}
-	for err = iterator.Close(); err == nil && c.records.NextHeight() < endHeight; {
-		fromHeight := c.records.NextHeight()
+	err = iterator.Close()
+	for fromHeight := store.NextHeight; err == nil && fromHeight < endHeight; fromHeight += blockBatchSize {
 		progressLogs.Do(func() {
-			slog.Info("migrating blocks", "done", fromHeight-c.firstHeight, "total", endHeight-c.firstHeight)
+			slog.Info("migrating blocks", "done", fromHeight-store.FirstHeight, "total", endHeight-store.FirstHeight)
 		})
-		err = c.appendRecords(ctx, c.records.NextHeight(), int(min(endHeight-fromHeight, migrationBatchSize)), func(index int) (*ledger.Block, error) {
+		err = store.AppendBlocks(ctx, fromHeight, int(min(endHeight-fromHeight, blockBatchSize)), func(index int) (*ledger.Block, error) {
 			return readDatabaseBlock(database, fromHeight+uint64(index))
 		})
 	}
@@ -91,7 +99,7 @@ func (c *Chain) copyDatabase(ctx context.Context, directory string) error {
 func readDatabaseBlock(database *pebble.DB, height uint64) (*ledger.Block, error) {
 	value, closer, err := database.Get(binary.BigEndian.AppendUint64(nil, height))
 	if err != nil {
-		return nil, wrapReadError(height, err)
+		return nil, fmt.Errorf("read stored block %d: %w", height, err)
 	}
 	defer closer.Close()
 	packed, ok := bytes.CutPrefix(value, []byte{databaseFormat})
@@ -99,5 +107,8 @@ func readDatabaseBlock(database *pebble.DB, height uint64) (*ledger.Block, error
 		return nil, fmt.Errorf("stored block %d does not have format version %d", height, databaseFormat)
 	}
 	block := new(ledger.Block)
-	return block, wrapReadError(height, block.Decode(bytes.Clone(packed)))
+	if err := block.Decode(bytes.Clone(packed)); err != nil {
+		return nil, fmt.Errorf("decode stored block %d: %s", height, err.Error()) // The reason of err would blame a request.
+	}
+	return block, nil
 }
