@@ -153,10 +153,6 @@ func limitProcessors(identities []Identity) {
 }
 
 func (h HostConfig) newClient(identity Identity) (*client.Client, error) {
-	// The payee picks the first replica, which spreads the watchers evenly.
-	urls := h.Client.ReplicaURLs
-	firstIndex := int(identity.Payee[common.AddressLength-1]) % len(urls)
-	h.Client.ReplicaURLs = slices.Concat(urls[firstIndex:], urls[:firstIndex])
 	h.Client.AttemptTimeout, h.Client.RetryTimeout = attemptTimeout, retryTimeout
 	h.Client.Key, h.Client.RegistryID = identity.Key, h.Genesis.RegistryID
 	return client.New(h.Client)
