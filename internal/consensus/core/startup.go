@@ -33,7 +33,7 @@ type startup struct {
 	isSyncingCopiedLog bool
 	retryAt            time.Duration
 	logAt              time.Duration // of the next progress message
-	// These are the last times at which recovery, Raft and the repair of bodies began. They are only logged.
+	// These are the last times at which recovery and Raft began, and that of the first repair of bodies since then. They are only logged.
 	startedAt, raftStartedAt, caughtUpAt time.Duration
 	// fencedAt holds the time of each other replica's last fence.
 	fencedAt map[uint64]time.Duration
@@ -170,7 +170,9 @@ func (s *startup) catchUp() {
 			finish(err)
 			return
 		}
-		s.isCopyingBodies, s.needsRejoinEntry, s.caughtUpAt = true, false, s.core.environment.Now()
+		if s.isCopyingBodies, s.needsRejoinEntry = true, false; s.caughtUpAt <= s.raftStartedAt {
+			s.caughtUpAt = s.core.environment.Now()
+		}
 		s.core.environment.StartJob(WorkerBodies, s.core.environment.CopyBodies, finish)
 	}
 	s.isCatchingUp = true

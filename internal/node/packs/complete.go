@@ -1,52 +1,81 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
+	"github.com/wuyan-lending/bcr/internal/rpc/transport"
 )
 
 const completeRetryDelay = 50 * time.Millisecond
 
-// CopyMissing returns once this replica, or a majority of the voters without it, has met a packcore.Completion for its applied index.
-// Either way the loss of this replica's disk no longer counts against any pack. In the second case the copy continues in the
-// background, and reads fall back to the peers.
+// errCovered ends the copies of CopyMissing that a packcore.Coverage has made unnecessary.
+var errCovered = errors.New("each pack is on this replica or on a majority of the voters")
+
+// CopyMissing returns once each pack through the applied index is on this replica or on a majority of the voters, so that the loss of this
+// replica's disk no longer counts against any pack. The copy continues in the background, and reads fall back to the peers.
 //
-// On a nearly full disk and without that majority, it copies the packs into the disk reserve, as far as Host.CheckReserveSpace allows.
+// It asks each voter for an inventory and then for a packcore.Completion. The wait ends when the inventories suffice, or when this replica or a
+// majority without it is complete. Failing that on a nearly full disk, it copies the packs into the disk reserve, as far as Host.CheckReserveSpace allows.
 func (s *Service) CopyMissing(ctx context.Context) error {
 	progress, err := s.config.State.GetProgress()
 	if err != nil {
 		return err
 	}
-	request, voters := packcore.Completion{CommitIndex: progress.AppliedIndex}, s.config.Host.GetVoters()
-	otherVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return voter == s.config.Transport.ID() })
-	raceCtx, endRace := context.WithCancel(ctx)
-	defer endRace()
+	s.runInCore(func() { s.core.RecordStart(progress.PackCount) })
+	localID, voters := s.config.Transport.ID(), s.config.Host.GetVoters()
+	request, coverage := packcore.Completion{CommitIndex: progress.AppliedIndex}, packcore.NewCoverage(localID, voters, progress.PackCount)
+	raceCtx, endRace := context.WithCancelCause(ctx)
+	defer endRace(nil)
+	var coverageMutex sync.Mutex
+	recordInventory := func(ctx context.Context, replicaID uint64) error {
+		inventory, err := s.callReplica(ctx, replicaID, methodInventory, s.handleInventory, request)
+		if err != nil {
+			return err
+		}
+		coverageMutex.Lock()
+		defer coverageMutex.Unlock()
+		if err = coverage.RecordInventory(replicaID, inventory); coverage.IsComplete() {
+			endRace(errCovered)
+		}
+		return cmp.Or(err, ctx.Err())
+	}
 	majorityResult := make(chan error, 1)
 	go func() {
-		err := s.waitForCompletions(raceCtx, otherVoters, len(voters)/2+1, request)
+		otherVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return voter == localID })
+		err := s.waitForReplicas(raceCtx, otherVoters, len(voters)/2+1, func(ctx context.Context, replicaID uint64) error {
+			if err := recordInventory(ctx, replicaID); err != nil {
+				return err
+			}
+			return s.requestCompletion(ctx, replicaID, request)
+		})
 		if majorityResult <- err; err == nil {
-			endRace()
+			endRace(nil)
 		}
 	}()
-	localErr := s.completeLocally(raceCtx, 0, request)
+	localErr := recordInventory(raceCtx, localID)
+	if localErr == nil {
+		localErr = s.completeLocally(raceCtx, 0, request)
+	}
 	isFull := errors.Is(localErr, packcore.ErrNoSpace)
 	if isFull {
-		defer time.AfterFunc(s.config.Timeout, endRace).Stop()
+		defer time.AfterFunc(s.config.Timeout, func() { endRace(nil) }).Stop()
 	} else {
-		endRace()
+		endRace(nil)
 	}
 	majorityErr := <-majorityResult
 	switch {
-	case majorityErr == nil:
+	case majorityErr == nil || errors.Is(context.Cause(raceCtx), errCovered):
 		return nil
 	case !isFull:
 		return localErr
@@ -71,6 +100,11 @@ func (s *Service) WaitVerified(ctx context.Context, replicaIDs []uint64, require
 }
 
 func (s *Service) waitForCompletions(ctx context.Context, replicaIDs []uint64, requiredCount int, request packcore.Completion) error {
+	return s.waitForReplicas(ctx, replicaIDs, requiredCount, func(ctx context.Context, replicaID uint64) error { return s.requestCompletion(ctx, replicaID, request) })
+}
+
+// waitForReplicas repeats complete for each of replicaIDs, until it has succeeded for requiredCount of them.
+func (s *Service) waitForReplicas(ctx context.Context, replicaIDs []uint64, requiredCount int, complete func(ctx context.Context, replicaID uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -81,7 +115,7 @@ func (s *Service) waitForCompletions(ctx context.Context, replicaIDs []uint64, r
 	for _, replicaID := range replicaIDs {
 		go func() {
 			for {
-				err := s.requestCompletion(ctx, replicaID, request)
+				err := complete(ctx, replicaID)
 				select {
 				case results <- result{replicaID, err}:
 				case <-ctx.Done():
@@ -114,12 +148,25 @@ func (s *Service) waitForCompletions(ctx context.Context, replicaIDs []uint64, r
 }
 
 func (s *Service) requestCompletion(ctx context.Context, replicaID uint64, request packcore.Completion) error {
-	if replicaID == s.config.Transport.ID() {
-		return s.completeLocally(ctx, replicaID, request)
-	}
-	encoded, _ := binary.Append(nil, binary.BigEndian, request) // Only a value without a fixed size fails.
-	_, err := s.config.Transport.Call(ctx, replicaID, lanes.Body, methodComplete, encoded)
+	_, err := s.callReplica(ctx, replicaID, methodComplete, s.handleComplete, request)
 	return err
+}
+
+// callReplica calls handle, the handler of method, directly if replicaID is this replica.
+func (s *Service) callReplica(ctx context.Context, replicaID uint64, method string, handle transport.CallHandler, request packcore.Completion) ([]byte, error) {
+	encoded, _ := binary.Append(nil, binary.BigEndian, request) // Only a value without a fixed size fails.
+	if replicaID == s.config.Transport.ID() {
+		return handle(ctx, replicaID, encoded)
+	}
+	return s.config.Transport.Call(ctx, replicaID, lanes.Body, method, encoded)
+}
+
+func (s *Service) handleInventory(ctx context.Context, _ uint64, encoded []byte) ([]byte, error) {
+	var request packcore.Completion
+	if _, err := binary.Decode(encoded, binary.BigEndian, &request); err != nil {
+		return nil, err
+	}
+	return s.callCore(ctx, func(done func([]byte, error)) func() { return s.core.RequestInventory(request.CommitIndex, done) })
 }
 
 func (s *Service) handleComplete(ctx context.Context, callerID uint64, encoded []byte) ([]byte, error) {

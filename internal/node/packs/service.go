@@ -26,8 +26,9 @@ import (
 
 // The peer methods.
 const (
-	methodGet      = "pack.get"      // packcore.Call
-	methodComplete = "pack.complete" // packcore.Completion
+	methodGet       = "pack.get"       // packcore.Call
+	methodComplete  = "pack.complete"  // packcore.Completion
+	methodInventory = "pack.inventory" // packcore.Completion, of which only CommitIndex counts
 )
 
 // putMethods has the method of packcore.Core.HandlePut for each priority, so that all copies of a pack share one request.
@@ -104,6 +105,7 @@ func NewService(config Config) *Service {
 	}
 	config.Transport.HandleReadCall(methodGet, s.handleGet)
 	config.Transport.HandleCall(methodComplete, s.handleComplete)
+	config.Transport.HandleCall(methodInventory, s.handleInventory)
 	s.registerMetrics(promauto.With(config.Metrics))
 	return s
 }

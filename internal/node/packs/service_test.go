@@ -63,7 +63,7 @@ type testReplica struct {
 	cluster *testCluster
 	writer  *Writer
 
-	isDiskFull, isNearlyFull, hasReserve, isHung, isCopyingLog atomic.Bool
+	isDiskFull, isNearlyFull, hasReserve, isHung, isWriteHung, isCopyingLog atomic.Bool
 }
 
 func newCluster(t *testing.T, edits ...func(*Config)) *testCluster {
@@ -91,6 +91,10 @@ func (r *testReplica) injectError(operation errorfs.Op) error {
 	isSegment := strings.HasSuffix(operation.Path, ".bodies")
 	if isSegment && r.isHung.Load() {
 		<-r.cluster.t.Context().Done()
+	}
+	if isSegment && operation.Kind == errorfs.OpFileWrite && r.isWriteHung.Load() {
+		<-r.cluster.t.Context().Done()
+		return syscall.EIO
 	}
 	if isSegment && operation.Kind == errorfs.OpFileWrite && r.isDiskFull.Load() {
 		return syscall.ENOSPC
@@ -338,6 +342,44 @@ func TestReplicaIsReadyBeforeItsCopyEndsOnlyBesideACompleteMajority(t *testing.T
 	require.NoError(t, c.replicas[1].CopyMissing(t.Context()))
 	require.False(t, c.replicas[1].hasEveryPack())
 	require.True(t, c.replicas[3].hasEveryPack())
+}
+
+// fillWriteQueue blocks the replica's writes of packs until the test ends, and queues new packs until one is refused.
+func (r *testReplica) fillWriteQueue() {
+	const writeCount = 160
+	r.isWriteHung.Store(true)
+	var writes sync.WaitGroup
+	r.cluster.t.Cleanup(writes.Wait)
+	results, record := make(chan error, writeCount), packstore.Record{Content: make([]byte, 1<<20)}
+	for range writeCount {
+		writes.Go(func() { results <- r.config.Store.Put(packstore.PriorityClaim, record) })
+	}
+	require.ErrorIs(r.cluster.t, <-results, packstore.ErrBacklog)
+}
+
+func TestRestartedReplicaIsReadyWhileEveryWriteQueueIsFullAndEveryVoterLacksPacks(t *testing.T) {
+	c := newCluster(t)
+	for _, holderIDs := range [][]uint64{{1, 2}, {1, 3}, {2, 3}} {
+		_, err := c.sealPack(holderIDs[0], packcore.Placement{VoterIDs: holderIDs}, packstore.PriorityClaim)
+		require.NoError(t, err)
+	}
+	for _, r := range c.replicas {
+		r.fillWriteQueue()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, c.replicas[1].CopyMissing(ctx))
+	require.False(t, c.replicas[1].hasEveryPack())
+}
+
+func TestCopyThatAStartNeedsWaitsInAFullWriteQueue(t *testing.T) {
+	c := newCluster(t)
+	c.sealPackOn(2)
+	c.replicas[1].fillWriteQueue()
+	c.replicas[3].isNearlyFull.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*completeRetryDelay)
+	defer cancel()
+	require.ErrorIs(t, c.replicas[1].CopyMissing(ctx), context.DeadlineExceeded)
 }
 
 func TestNearlyFullReplicaIsReadyWithoutPacksOnlyBesideACompleteMajority(t *testing.T) {

@@ -20,15 +20,16 @@ import (
 type plantedBug string
 
 const (
-	minorityWrite              plantedBug = "a seal is proposed after a minority has stored its pack"
-	unsyncedWrites             plantedBug = "a replica acknowledges a pack without an fsync"
-	placementAfterWrites       plantedBug = "a seal names the term and configuration from after its writes"
-	sealAfterExpiry            plantedBug = "a seal outlasts its keep_until_index"
-	earlyCollection            plantedBug = "the collection does not wait for keep_until_index"
-	readinessWithoutPacks      plantedBug = "a rebuilt replica is ready without its packs"
-	readinessBesideAMinority   plantedBug = "a rebuilt replica is ready once a minority has its packs"
-	membershipWithoutPacks     plantedBug = "a membership change does not wait for the packs"
-	removalWithoutVerification plantedBug = "a removal does not read the packs"
+	minorityWrite                plantedBug = "a seal is proposed after a minority has stored its pack"
+	unsyncedWrites               plantedBug = "a replica acknowledges a pack without an fsync"
+	placementAfterWrites         plantedBug = "a seal names the term and configuration from after its writes"
+	sealAfterExpiry              plantedBug = "a seal outlasts its keep_until_index"
+	earlyCollection              plantedBug = "the collection does not wait for keep_until_index"
+	readinessWithoutPacks        plantedBug = "a rebuilt replica is ready without its packs"
+	readinessBesideAMinority     plantedBug = "a rebuilt replica is ready once a minority has its packs"
+	inventoryWithoutMissingPacks plantedBug = "a peer's inventory omits its missing packs"
+	membershipWithoutPacks       plantedBug = "a membership change does not wait for the packs"
+	removalWithoutVerification   plantedBug = "a removal does not read the packs"
 )
 
 // packWorld is what the test knows about the packs of a cluster.

@@ -103,19 +103,58 @@ func (r *packReplica) copyMissing(done func(error)) {
 		if c.packs.bug == readinessBesideAMinority {
 			remainingCount--
 		}
-		for _, voter := range slices.DeleteFunc(voters, func(id uint64) bool { return id == r.host.id }) {
-			c.callPackReplica(r.host.id, voter, packTimeout, func(peer *packReplica, answer func(error)) {
-				peer.packCore.RequestCompletion(r.host.id, request, answer)
-			}, func(err error) {
-				if err != nil {
-					return
-				}
+		coverage := packcore.NewCoverage(r.host.id, voters, progress.PackCount)
+		recordInventory := func(replicaID uint64, inventory []byte) {
+			if c.packs.bug == inventoryWithoutMissingPacks && replicaID != r.host.id {
+				inventory = inventory[:8]
+			}
+			if require.NoError(c.t, coverage.RecordInventory(replicaID, inventory)); coverage.IsComplete() {
+				r.postEvent(func() { finish(nil) })
+			}
+		}
+		for _, voter := range slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == r.host.id }) {
+			r.completePeer(voter, request, recordInventory, func() {
 				if remainingCount--; remainingCount == 0 {
 					r.postEvent(func() { finish(nil) })
 				}
 			})
 		}
-		r.packCore.RequestCompletion(0, request, finish)
+		r.packCore.RequestInventory(request.CommitIndex, func(inventory []byte, err error) {
+			if err != nil {
+				finish(err)
+				return
+			}
+			recordInventory(r.host.id, inventory)
+			r.postEvent(func() {
+				if !isDone {
+					r.packCore.RequestCompletion(0, request, finish)
+				}
+			})
+		})
+	})
+}
+
+// completePeer asks peerID for its inventory and then for a completion. It does not report a failure.
+func (r *packReplica) completePeer(peerID uint64, request packcore.Completion, recordInventory func(replicaID uint64, inventory []byte), handleSuccess func()) {
+	var inventory []byte
+	c := r.host.cluster
+	c.callPackReplica(r.host.id, peerID, packTimeout, func(peer *packReplica, answer func(error)) {
+		peer.packCore.RequestInventory(request.CommitIndex, func(encoded []byte, err error) {
+			inventory = encoded
+			answer(err)
+		})
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		recordInventory(peerID, inventory)
+		c.callPackReplica(r.host.id, peerID, packTimeout, func(peer *packReplica, answer func(error)) {
+			peer.packCore.RequestCompletion(r.host.id, request, answer)
+		}, func(err error) {
+			if err == nil {
+				handleSuccess()
+			}
+		})
 	})
 }
 

@@ -53,8 +53,8 @@ func TestPackSimulationCatchesPlantedBugs(t *testing.T) {
 	const maxSeedCount = 10
 	for bug, runScenario := range map[plantedBug]func(*testing.T, uint64, plantedBug) *packFaults{
 		minorityWrite: runPackFaults, unsyncedWrites: runPackFaults, placementAfterWrites: runPackFaults, readinessWithoutPacks: runPackFaults,
-		readinessBesideAMinority: runWipeOfAHolder,
-		membershipWithoutPacks:   runPackFaults, sealAfterExpiry: runPausedGateways, earlyCollection: runPausedGateways, removalWithoutVerification: runRemovalOfLastHolder,
+		readinessBesideAMinority: runWipeOfAHolder, inventoryWithoutMissingPacks: runWipeOfAHolder,
+		membershipWithoutPacks: runPackFaults, sealAfterExpiry: runPausedGateways, earlyCollection: runPausedGateways, removalWithoutVerification: runRemovalOfLastHolder,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

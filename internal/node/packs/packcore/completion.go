@@ -31,8 +31,17 @@ type pendingCompletion struct {
 	Completion
 	// packCount is that of the state when the request arrived. A load may outrun the reads, so a verification ends there.
 	packCount registry.PackNumber
+	// isInventory is set by RequestInventory.
+	isInventory bool
 	// finish is nil once it has been called, or the request was cancelled.
 	finish func(error)
+}
+
+// roundKind is what the completions of one round have in common.
+type roundKind struct{ isVerification, usesReserve, isInventory bool }
+
+func (p *pendingCompletion) getRoundKind() roundKind {
+	return roundKind{isVerification: p.VerifyIndex != 0, usesReserve: p.UsesReserve, isInventory: p.isInventory}
 }
 
 func finishCompletions(completions []*pendingCompletion, err error) {
@@ -56,9 +65,6 @@ type obstacle struct {
 // this replica's start. After cancel, done is not called, and the missing packs are copied at the pace of the background.
 func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(error)) (cancel func()) {
 	progress, err := c.config.State.GetProgress()
-	if callerID == 0 {
-		c.startPackCount = progress.PackCount
-	}
 	lagIndex := progress.AppliedIndex
 	if lagIndex >= request.CommitIndex {
 		lagIndex = 0
@@ -66,18 +72,23 @@ func (c *Core) RequestCompletion(callerID uint64, request Completion, done func(
 	pending := &pendingCompletion{Completion: request, packCount: progress.PackCount, finish: func(err error) {
 		done(c.describeOutcome(callerID, lagIndex, err))
 	}}
+	return c.startCompletion(pending, progress, err)
+}
+
+// startCompletion takes the results of State.GetProgress.
+func (c *Core) startCompletion(pending *pendingCompletion, progress Progress, err error) (cancel func()) {
 	switch {
 	case c.environment.IsRecovering(): // Its applied index says nothing about the caller's log.
 		err = c.describeLag(fmt.Errorf("replica %d is recovering its log", c.config.ID))
 	case err != nil:
 		err = c.describeLag(err)
-	case progress.AppliedIndex < request.CommitIndex:
-		err = c.describeLag(fmt.Errorf("applied index %d is below %d", progress.AppliedIndex, request.CommitIndex))
+	case progress.AppliedIndex < pending.CommitIndex:
+		err = c.describeLag(fmt.Errorf("applied index %d is below %d", progress.AppliedIndex, pending.CommitIndex))
 	}
 	switch {
 	case err != nil:
 		pending.finish(err)
-	case request.VerifyIndex != 0:
+	case pending.VerifyIndex != 0:
 		c.verifier.addCompletion(pending)
 	default:
 		c.copier.addCompletion(pending)

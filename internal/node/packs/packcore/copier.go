@@ -79,9 +79,9 @@ func (p *copier) startRound() {
 	}
 	started := &round{copier: p}
 	if len(p.completions) > 0 {
-		started.isVerification, started.usesReserve = p.completions[0].VerifyIndex != 0, p.completions[0].UsesReserve
+		started.roundKind = p.completions[0].getRoundKind()
 		p.completions = slices.DeleteFunc(p.completions, func(pending *pendingCompletion) bool {
-			isServed := (pending.VerifyIndex != 0) == started.isVerification && pending.UsesReserve == started.usesReserve
+			isServed := pending.getRoundKind() == started.roundKind
 			if isServed {
 				started.completions = append(started.completions, pending)
 			}

@@ -10,8 +10,8 @@
 //     left since. See Placement.
 //   - A holder keeps an unsealed pack until it has marked every pack that was sealed through the seal's keep_until_index.
 //   - A holder evicts a sealed pack only after the log has recorded that it was read back from the archive.
-//   - A restarted replica is ready only after RequestCompletion on itself or on a majority of the voters, and a membership change ends
-//     only after that on a majority.
+//   - A restarted replica is ready only once each pack is on it or on a majority of the voters, as RequestCompletion or Coverage has
+//     shown. A membership change ends only after RequestCompletion on a majority.
 package packcore
 
 import (
@@ -112,7 +112,7 @@ type Core struct {
 	upkeep         upkeep
 	// obstacles has the last failure of RequestCompletion for each caller.
 	obstacles map[uint64]obstacle
-	// startPackCount is that of the state at the last completion of the replica's start.
+	// startPackCount is that of the state at the last call of RecordStart.
 	startPackCount registry.PackNumber
 }
 
@@ -139,6 +139,9 @@ func (c *Core) HandleTimer() {
 	c.copier.startRound()
 	c.upkeep.startTasks()
 }
+
+// RecordStart takes the pack count of the state with which the replica is about to serve. See Status.IsRebuilding.
+func (c *Core) RecordStart(packCount registry.PackNumber) { c.startPackCount = packCount }
 
 // GetStatus returns the current figures.
 func (c *Core) GetStatus() Status {

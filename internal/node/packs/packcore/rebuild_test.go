@@ -12,7 +12,8 @@ func TestOnlyPacksFromBeforeTheStartCountAsARebuild(t *testing.T) {
 	rebuilt := c.replicas[3]
 	c.sealPack(1, 2)
 	rebuilt.spaceErr = errNearlyFull
-	require.Error(t, rebuilt.waitForResult(func(done func(error)) { rebuilt.RequestCompletion(0, Completion{}, done) }))
+	rebuilt.RecordStart(1)
+	require.Error(t, rebuilt.complete())
 	require.True(t, rebuilt.GetStatus().IsRebuilding)
 
 	rebuilt.spaceErr = nil

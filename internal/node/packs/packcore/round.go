@@ -22,12 +22,12 @@ var ErrNoSpace = errors.New("no disk space for a missing pack")
 
 // round checks the store, scans the table up to the packs that the state has at that moment, fetches the missing ones, and saves
 // the cursor. With completions it tries every missing pack, and its result is theirs. Without, it fetches only overdue packs, and
-// only until the next round is due.
+// only until the next round is due. An inventory fetches nothing.
 type round struct {
 	*copier
-	completions                 []*pendingCompletion
-	isVerification, usesReserve bool
-	target                      Progress
+	roundKind
+	completions []*pendingCompletion
+	target      Progress
 
 	// queue has the packs that are yet to be tried.
 	queue      []*missingPack
@@ -107,6 +107,10 @@ func (r *round) startFetches() {
 		r.missing = r.missing[archivedCount:]
 		r.removeStored()
 	}
+	if r.isInventory {
+		r.saveCursor(func(err error) { r.finishRound(r.describeJobFailure(err)) })
+		return
+	}
 	for _, pack := range r.missing {
 		// A recovering replica may not know the members yet, so it could take a pack for lost.
 		if len(r.completions) > 0 || now >= pack.retryTime && r.core.pendingPuts[pack.Name] == 0 && !environment.IsRecovering() {
@@ -177,11 +181,15 @@ func (r *round) storePack(pack *missingPack, content []byte, done func(error)) {
 	r.fetchedBytes += uint64(len(content))
 	checkSpace := r.newSpaceCheck(false) // The concurrent fetches may have used the space.
 	record := packstore.Record{Name: pack.Name, Content: content, KeepUntilIndex: uint64(max(r.target.AppliedIndex, r.markedIndex))}
+	priority := packstore.PriorityRepair
+	if r.isAwaited() {
+		priority = packstore.PriorityAwaitedRepair
+	}
 	r.core.jobs.startJob(func() error {
 		if err := checkSpace(); err != nil {
 			return err
 		}
-		return r.core.config.Store.Put(packstore.PriorityRepair, record)
+		return r.core.config.Store.Put(priority, record)
 	}, func(err error) {
 		r.fetchedBytes, r.core.upkeep.unflushedBytes = r.fetchedBytes-uint64(len(content)), r.core.upkeep.unflushedBytes+len(content)
 		done(r.handleStoreResult(pack, err))

@@ -584,7 +584,7 @@ func TestLostMarkEndsOnceThePackIsStored(t *testing.T) {
 	require.Equal(t, Status{IsHeld: true}, getStatus())
 }
 
-func TestSeriesPassesAFullQueueAndIsWrittenFirst(t *testing.T) {
+func TestSeriesAndAwaitedRepairPassAFullQueue(t *testing.T) {
 	var queue writer
 	large := &pendingWrite{byteCount: maxGroupBytes}
 	for range maxQueuedBytes / maxGroupBytes {
@@ -598,7 +598,10 @@ func TestSeriesPassesAFullQueueAndIsWrittenFirst(t *testing.T) {
 	series := &pendingWrite{byteCount: 1}
 	_, err := queue.queueWrite(PrioritySeries, series)
 	require.NoError(t, err)
-	require.Equal(t, []*pendingWrite{series, large}, queue.takeGroup())
+	awaited := &pendingWrite{byteCount: 2}
+	_, err = queue.queueWrite(PriorityAwaitedRepair, awaited)
+	require.NoError(t, err)
+	require.Equal(t, []*pendingWrite{series, large, awaited}, queue.takeGroup())
 }
 
 func TestConcurrentWritesShareAnFsync(t *testing.T) {

@@ -37,7 +37,9 @@ const (
 	PriorityClaim
 	// PrioritySpare is for a copy that a seal needs only if another one is slow.
 	PrioritySpare
-	// PriorityRepair is for a pack that is already sealed.
+	// PriorityAwaitedRepair is for a sealed pack that a start or a membership change waits for. New packs cannot take its space in the queue.
+	PriorityAwaitedRepair
+	// PriorityRepair is for any other pack that is already sealed.
 	PriorityRepair
 	priorityCount
 )
@@ -113,7 +115,7 @@ func (s *Store) Put(priority Priority, records ...Record) error {
 func (w *writer) queueWrite(priority Priority, write *pendingWrite) (queuedBytes int, _ error) {
 	w.queueMutex.Lock()
 	defer w.queueMutex.Unlock()
-	limit := [priorityCount]int{2 * maxQueuedBytes, maxQueuedBytes, maxQueuedBytes / 2, maxQueuedBytes / 2}[priority]
+	limit := [priorityCount]int{2 * maxQueuedBytes, maxQueuedBytes, maxQueuedBytes / 2, 3 * maxQueuedBytes / 2, maxQueuedBytes / 2}[priority]
 	if w.queuedBytes >= limit {
 		return 0, ErrBacklog
 	}
