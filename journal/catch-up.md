@@ -215,3 +215,30 @@ The row of 70% is the fourth round's case, and the seventh is probably run 17's.
 
 A deadline of 8.5 s sealed up to two points more, and left too little margin for the last rows. My first version judged an absent voter by its capacity against the load's rate. That waited for a replica that had already been out of
 service, and sealed 50% in the tenth row. A least share of 0.2 during the absence gave 2,144 answers a second where `TestThrottledLeaderAnswersTheWritesThatItCommits` needs 3,200, so it stays a quarter.
+
+## A return beside saturated disks
+
+**Problem.** In [run 25](whole-book-with-packs.md#what-stands-in-the-way-now), with every pack on every replica, the killed leader served after 19.6 s. Its attempts to get its packs failed 11 times, because its writer's queue was full.
+
+Its disk was intact, so it should not have needed any pack. Reading the code showed three causes:
+
+1. It waited until it, or three other voters, had *every* pack. It had missed about 3 GB. Near the disks' limit the others lack packs too, since a full queue refuses the copies beyond a majority.
+2. A full queue refused the copies that a completion waits for, from half of the size that new packs may fill.
+3. Such a local failure also cancelled the requests to the other voters. The next attempt then asked for a later index.
+
+I had recorded that the log took 14.5 s of that return, and blamed the pacing. But the log line measured up to the start of the *last* attempt, so those 14.5 s included all 11 failures, with a pause of 250 ms after each. How long the log
+took is unknown. The line now counts from the first attempt.
+
+| Option | Outcome |
+|---|---|
+| Needed packs precede new ones on the returning replica | Not built. 3 GB take 7 s at the disk's 415 MB/s, after the log. |
+| The leader's pacing follows that disk | Not built. It would slow the cluster for copies that nothing needs. |
+| Serve at once after a restart with an intact disk | Unsafe: a replica cannot tell an old disk image from an intact one. |
+| Count the holders of each pack (chosen) | No pack is written. |
+| A full queue still takes an awaited copy (chosen too) | It is for a lost disk, a silent voter, or a membership change. Such copies get at least one write in each group, and a round has at most 8 MiB of them. |
+
+Each voter now answers with an *inventory*: it checks its files and follows the table as for a completion, and lists what it lacks. The replica serves once each pack is on its own disk or on a majority. That is the rule that the simulation's oracle has always checked.
+Each pack was on a majority at its seal, so after a restart with an intact disk the inventories of all voters suffice, whatever the disks' load. With a silent voter or a lost disk they may not, and the completions then run as before.
+
+`TestRestartedReplicaIsReadyWhileEveryWriteQueueIsFullAndEveryVoterLacksPacks` blocks the writes of three real stores and fills their queues. Before the change it failed with run 25's error in three runs of three. The rule itself is compared with a direct count for all 31,250
+combinations of six replicas and two packs. 120 seeds of the packs' simulation passed, and it catches an inventory that omits its missing packs.
