@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wuyan-lending/bcr/internal/base/endpoint"
 	"github.com/wuyan-lending/bcr/internal/base/outlier"
 )
 
@@ -25,8 +26,7 @@ type balancer struct {
 
 type replicaLoad struct {
 	attemptCount atomic.Int64
-	// avoidedUntil is nil unless the replica has failed since its last answer.
-	avoidedUntil atomic.Pointer[time.Time]
+	demotion     endpoint.Demotion
 	// readLatency is that of the batches of reads, the last of which ended at sampleTime. A sequential caller has none.
 	readLatency outlier.Mean
 	sampleTime  atomic.Pointer[time.Time]
@@ -35,34 +35,35 @@ type replicaLoad struct {
 // selectReplica returns a replica whose element of isExcluded is false or missing, and an avoided one only if there is no
 // other. If balancesLoad, it is the one with the fewest attempts in flight, unless that is slow. Ties go to the first from firstIndex on.
 func (b *balancer) selectReplica(firstIndex int64, isExcluded []bool, balancesLoad bool) (selectedIndex int64, isAvoided bool) {
-	const avoidedCost, slowCost = math.MaxInt32 / 2, math.MaxInt32 / 4
 	now := time.Now()
-	minCost := math.MaxInt
+	minRank := endpoint.Rank{FailureCost: math.MaxInt64}
 	for offset := range int64(len(b.replicas)) {
-		index, cost := (firstIndex+offset)%int64(len(b.replicas)), 0
-		if balancesLoad {
-			if cost = int(b.replicas[index].attemptCount.Load()); b.isSlow(&b.replicas[index]) {
-				cost += slowCost
-			}
-		}
-		if until := b.replicas[index].avoidedUntil.Load(); until != nil && now.Before(*until) {
-			cost += avoidedCost
-		}
-		if cost < minCost && (isExcluded == nil || !isExcluded[index]) {
-			selectedIndex, minCost = index, cost
+		index := (firstIndex + offset) % int64(len(b.replicas))
+		if rank := b.getRank(&b.replicas[index], now, balancesLoad); rank.Compare(minRank) < 0 && (isExcluded == nil || !isExcluded[index]) {
+			selectedIndex, minRank = index, rank
 		}
 	}
-	if until := b.replicas[selectedIndex].avoidedUntil.Load(); until != nil && minCost < avoidedCost {
-		b.replicas[selectedIndex].avoidedUntil.CompareAndSwap(until, new(now.Add(failurePenalty)))
+	if minRank.FailureCost == 0 {
+		b.replicas[selectedIndex].demotion.Renew(now, failurePenalty)
 	}
-	return selectedIndex, minCost >= avoidedCost
+	return selectedIndex, minRank.FailureCost > 0
+}
+
+func (b *balancer) getRank(replica *replicaLoad, now time.Time, balancesLoad bool) endpoint.Rank {
+	rank := endpoint.Rank{FailureCost: min(int64(replica.demotion.GetRemaining(now)), 1)}
+	if balancesLoad {
+		if rank.Load = replica.attemptCount.Load(); b.isSlow(replica) {
+			rank.Penalty = 1
+		}
+	}
+	return rank
 }
 
 // isOverloaded reports whether the replica at index has over maxExcessCount more attempts in flight than one that has not failed, and is not slow.
 func (b *balancer) isOverloaded(index int, maxExcessCount int64) bool {
 	attemptCount := b.replicas[index].attemptCount.Load()
 	for i := range b.replicas {
-		if other := &b.replicas[i]; other.avoidedUntil.Load() == nil && other.attemptCount.Load()+maxExcessCount < attemptCount && !b.isSlow(other) {
+		if other := &b.replicas[i]; !other.demotion.HasFailure() && other.attemptCount.Load()+maxExcessCount < attemptCount && !b.isSlow(other) {
 			return true
 		}
 	}
@@ -79,7 +80,7 @@ func (b *balancer) recordReadLatency(index int, latency time.Duration) {
 	b.replicas[index].readLatency.RecordSample(latency)
 	means := []time.Duration{b.replicas[index].readLatency.Get()}
 	for i := range b.replicas {
-		if other := &b.replicas[i]; i != index && other.avoidedUntil.Load() == nil {
+		if other := &b.replicas[i]; i != index && !other.demotion.HasFailure() {
 			means = append(means, other.readLatency.Get())
 		}
 	}
@@ -92,10 +93,10 @@ func (b *balancer) startAttempt(index int64) {
 
 func (b *balancer) finishAttempt(index int64, hasSucceeded bool) {
 	if b.replicas[index].attemptCount.Add(-1); hasSucceeded {
-		b.replicas[index].avoidedUntil.Store(nil)
+		b.replicas[index].demotion.Clear()
 	}
 }
 
 func (b *balancer) recordFailure(index int64) {
-	b.replicas[index].avoidedUntil.Store(new(time.Now().Add(failurePenalty)))
+	b.replicas[index].demotion.Start(time.Now(), failurePenalty)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/genesis"
+	"github.com/wuyan-lending/bcr/internal/base/endpoint"
 	"github.com/wuyan-lending/bcr/internal/base/parallel"
 	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/base/shardhash"
@@ -57,10 +58,11 @@ type Source struct {
 
 // sourceHealth is what a SourceSet remembers of one source.
 type sourceHealth struct {
-	mutex        sync.Mutex
-	demotion     time.Duration
-	demotedUntil time.Time
-	succeededAt  time.Time
+	demotion endpoint.Demotion
+	// mutex guards demotionDuration and succeededAt.
+	mutex            sync.Mutex
+	demotionDuration time.Duration
+	succeededAt      time.Time
 	// wrongAnswerAt is the time of the latest ReportWrongAnswer, or nil.
 	wrongAnswerAt atomic.Pointer[time.Time]
 	failureCount  atomic.Uint64
@@ -70,29 +72,24 @@ func (h *sourceHealth) demote(minDuration time.Duration) {
 	h.failureCount.Add(1)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if time.Now().After(h.demotedUntil) { // Concurrent calls that fail together count once.
-		h.demotion *= 2
+	now := time.Now()
+	if h.demotion.GetRemaining(now) == 0 { // Concurrent calls that fail together count once.
+		h.demotionDuration *= 2
 	}
-	h.demotion = min(max(h.demotion, minDuration), maxDemotion)
-	h.demotedUntil = time.Now().Add(h.demotion)
+	h.demotionDuration = min(max(h.demotionDuration, minDuration), maxDemotion)
+	h.demotion.Start(now, h.demotionDuration)
 }
 
 func (h *sourceHealth) recordSuccess() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.demotion, h.succeededAt = 0, time.Now()
+	h.demotionDuration, h.succeededAt = 0, time.Now()
 }
 
 func (h *sourceHealth) hasSucceededWithin(duration time.Duration) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return time.Since(h.succeededAt) < duration
-}
-
-func (h *sourceHealth) getRemainingDemotion(now time.Time) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return max(h.demotedUntil.Sub(now), 0)
 }
 
 // ReportWrongAnswer makes the set ask s last, because an answer that CallSources returned has proven wrong. For
@@ -263,8 +260,8 @@ func (s *SourceSet) orderSources(now time.Time) []Source {
 			sources[0], sources[i] = sources[i], sources[0]
 		}
 	}
-	slices.SortStableFunc(sources, func(a, b Source) int {
-		return cmp.Compare(a.health.getRemainingDemotion(now), b.health.getRemainingDemotion(now))
+	endpoint.Sort(sources, func(source Source) endpoint.Rank {
+		return endpoint.Rank{FailureCost: int64(source.health.demotion.GetRemaining(now))}
 	})
 	return sources
 }

@@ -19,31 +19,39 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/genesis"
 	"github.com/wuyan-lending/bcr/internal/base/eip712"
+	"github.com/wuyan-lending/bcr/internal/base/endpoint"
 	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"github.com/wuyan-lending/bcr/internal/rpc/lanes"
 )
 
-// failureMemory is the time for which a signer that refused or was late is asked last.
-const failureMemory = 10 * time.Second
+// demotionPeriod is the time for which a signer that refused or was late is asked last.
+const demotionPeriod = 10 * time.Second
 
 // signerRanking orders the signers for a proposal that only a majority needs to check. It is safe for concurrent use.
 type signerRanking struct {
-	// failureTimes maps a replica id to a time.Time.
-	failureTimes sync.Map
+	// demotions maps the id of each replica that has ever failed to an *endpoint.Demotion.
+	demotions sync.Map
 }
 
-func (r *signerRanking) recordFailure(replicaID uint64) { r.failureTimes.Store(replicaID, time.Now()) }
+func (r *signerRanking) recordFailure(replicaID uint64) {
+	demotion, _ := r.demotions.LoadOrStore(replicaID, new(endpoint.Demotion))
+	demotion.(*endpoint.Demotion).Start(time.Now(), demotionPeriod)
+}
 
 // rankSigners returns ownID first, and the signers that have recently failed last. The order is otherwise random, to spread the work.
 func (r *signerRanking) rankSigners(signers genesis.Signers, ownID uint64) []uint64 {
-	ids, ranks := slices.Collect(maps.Keys(signers)), map[uint64]int{ownID: -1}
-	for _, id := range ids {
-		if failureTime, hasFailed := r.failureTimes.Load(id); hasFailed && id != ownID && time.Since(failureTime.(time.Time)) < failureMemory {
-			ranks[id] = 1
-		}
-	}
+	ids, now := slices.Collect(maps.Keys(signers)), time.Now()
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	slices.SortStableFunc(ids, func(left, right uint64) int { return ranks[left] - ranks[right] })
+	endpoint.Sort(ids, func(id uint64) (rank endpoint.Rank) {
+		if id == ownID {
+			return rank
+		}
+		if demotion, hasFailed := r.demotions.Load(id); hasFailed {
+			rank.FailureCost = min(int64(demotion.(*endpoint.Demotion).GetRemaining(now)), 1)
+		}
+		rank.Penalty = 1
+		return rank
+	})
 	return ids
 }
 

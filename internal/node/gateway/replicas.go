@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wuyan-lending/bcr/apierror"
+	"github.com/wuyan-lending/bcr/internal/base/endpoint"
 	"github.com/wuyan-lending/bcr/internal/base/outlier"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/node/sealing"
@@ -71,9 +71,9 @@ type upstream struct {
 	readDelay      time.Duration
 }
 
-func newReplicaSet(endpoint peerTransport, followStatus func(previous, next *sealingpb.ReplicaStatus) bool, metrics prometheus.Registerer) *replicaSet {
+func newReplicaSet(transport peerTransport, followStatus func(previous, next *sealingpb.ReplicaStatus) bool, metrics prometheus.Registerer) *replicaSet {
 	set := &replicaSet{
-		transport: endpoint, followStatus: followStatus, stopPollers: map[uint64]context.CancelFunc{}, ready: map[*upstream]struct{}{},
+		transport: transport, followStatus: followStatus, stopPollers: map[uint64]context.CancelFunc{}, ready: map[*upstream]struct{}{},
 		startTime: time.Now(), lastFailure: apierror.New(apierror.Recovering, "the gateway is starting"),
 	}
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "bcr_gateway_ready_replicas", Help: "Replicas that accept this gateway's claims."}, func() float64 {
@@ -263,18 +263,14 @@ func (s *replicaSet) selectUpstream(candidateCount int, attemptCounts map[uint64
 		readDelays = append(readDelays, target.readDelay)
 	}
 	maxReadDelay := outlier.ComputeLimit(readDelays)
-	getPenalty := func(target *upstream) int {
-		switch {
-		case target.readDelay > maxReadDelay:
-			return 2
-		case target.id == s.latest.GetLeaderId(): // Its processors and its link bound the rate of the log.
-			return 1
-		default:
-			return 0
+	selected := endpoint.Select(slices.Collect(maps.Keys(s.ready)), func(target *upstream) endpoint.Rank {
+		rank := endpoint.Rank{FailureCost: int64(attemptCounts[target.id]), Load: int64(target.candidateCount)}
+		if target.readDelay > maxReadDelay {
+			rank.Penalty = 2
+		} else if target.id == s.latest.GetLeaderId() { // Its processors and its link bound the rate of the log.
+			rank.Penalty = 1
 		}
-	}
-	selected := slices.MinFunc(slices.Collect(maps.Keys(s.ready)), func(left, right *upstream) int {
-		return cmp.Or(attemptCounts[left.id]-attemptCounts[right.id], getPenalty(left)-getPenalty(right), left.candidateCount-right.candidateCount)
+		return rank
 	})
 	selected.candidateCount += candidateCount
 	return selected, s.latest.GetRegistryEpoch(), nil

@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
+
+	"github.com/wuyan-lending/bcr/internal/base/endpoint"
 )
 
 const (
@@ -30,9 +31,8 @@ func (s peerSet) selectPeer(peerIDs []uint64, now time.Duration) uint64 {
 	for _, id := range peerIDs {
 		s[id] = cmp.Or(s[id], new(peer))
 	}
-	return slices.MinFunc(peerIDs, func(leftID, rightID uint64) int {
-		left, right := s[leftID], s[rightID]
-		return cmp.Or(cmp.Compare(max(left.demotionEnd, now), max(right.demotionEnd, now)), left.pendingCount-right.pendingCount, cmp.Compare(left.callTime, right.callTime))
+	return endpoint.Select(peerIDs, func(id uint64) endpoint.Rank {
+		return endpoint.Rank{FailureCost: int64(max(s[id].demotionEnd-now, 0)), Load: int64(s[id].pendingCount), LastCallTime: s[id].callTime}
 	})
 }
 
