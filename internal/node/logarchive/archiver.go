@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,10 +72,11 @@ type Archiver struct {
 	upload *upload
 }
 
-// shared is the immutable part of an Archiver that its uploads use.
+// shared is the part of an Archiver that its uploads use. Only history changes.
 type shared struct {
 	config         Config
 	damagedObjects prometheus.Counter
+	history        sampleHistory
 }
 
 type target struct {
@@ -88,7 +90,7 @@ func New(config Config) *Archiver {
 	damagedObjects := promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "bcr_archive_objects_damaged_total", Help: "Objects that this replica has found missing or damaged in the archive.",
 	})
-	a := &Archiver{shared: shared{config, damagedObjects}, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	a := &Archiver{shared: shared{config: config, damagedObjects: damagedObjects}, codec: newCodec(), failureLog: rate.Sometimes{Interval: failureLogInterval}}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bcr_archive_lag_seconds", Help: "Age of the last commit position that can be restored from the archive, or 0 without an archive.",
 	}, func() float64 { return a.GetLag().Seconds() })
@@ -105,10 +107,25 @@ func (a *Archiver) GetLag() time.Duration {
 
 // Run returns once ctx has ended and no view is in use.
 func (a *Archiver) Run(ctx context.Context) {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	sampler.Go(func() { a.recordSamples(ctx) })
 	defer a.stopUpload()
 	for wait.Sleep(ctx, pollInterval) == nil {
 		if err := a.pollArchive(ctx); err != nil && ctx.Err() == nil {
 			a.failureLog.Do(func() { a.config.Logger.Warn("could not archive the log", "error", err) })
+		}
+	}
+}
+
+// recordSamples does not wait for the archive, whose outage is one cause of a backlog.
+func (a *Archiver) recordSamples(ctx context.Context) {
+	for wait.Sleep(ctx, uploadInterval) == nil {
+		if a.restorableMs.Load() == 0 || !a.config.Replica.GetStatus().Recovered { // A recovery may replace the log.
+			a.history.clearSamples()
+		} else if newest, view, err := a.takeSample(ctx); err == nil {
+			view.Release()
+			a.history.addSample(newest)
 		}
 	}
 }
@@ -141,13 +158,13 @@ func (a *Archiver) selectTarget() bool {
 // pollArchive reads the head, and replaces it if this replica is or becomes the writer.
 func (a *Archiver) pollArchive(ctx context.Context) error {
 	status := a.config.Replica.GetStatus()
-	if !status.Recovered || status.Refusal != nil {
+	if !status.Recovered {
 		a.stopUpload()
 	}
 	if !status.Recovered || !a.selectTarget() {
 		return nil
 	}
-	if a.upload != nil && a.upload.hasEnded() {
+	if a.upload != nil && a.upload.hasEnded() && !a.upload.shouldVacate(status) {
 		defer a.stopUpload()
 		return a.upload.err
 	}
@@ -169,10 +186,10 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 	isTakeoverDue := func() bool {
 		return a.upload == nil && status.Refusal == nil && a.succession.isTakeoverDue(status, time.Now())
 	}
-	if a.upload != nil && a.upload.shouldYield(status, a.succession.lastHead) {
+	if a.upload != nil && a.upload.getHead().losesTo(a.succession.lastHead) {
 		a.stopUpload()
 	} else if isTakeoverDue() {
-		if !a.succession.hasWriterStopped(status, time.Now()) && !a.isApplyCurrent(ctx) {
+		if time.Since(a.succession.changeTime) < maxVacancy && !a.isApplyCurrent(ctx) {
 			return nil
 		}
 		// During an outage every replica waits in this write. Without the second read, each would then upload the whole backlog.
@@ -189,13 +206,16 @@ func (a *Archiver) pollArchive(ctx context.Context) error {
 		return nil
 	}
 	written := a.upload.getHead()
+	if written.IsVacant = a.upload.shouldVacate(status); written.IsVacant {
+		a.stopUpload()
+	}
 	a.recordHead(written)
 	return store.putJSON(pollCtx, headKey, written)
 }
 
-// isApplyCurrent keeps a replica from a contest that it would lose.
+// isApplyCurrent keeps a replica that is behind from a role that it would lose again.
 func (a *Archiver) isApplyCurrent(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, rankDelay)
+	ctx, cancel := context.WithTimeout(ctx, maxCandidateApplyDelay)
 	defer cancel()
 	_, err := a.config.Replica.WaitLinearizable(ctx)
 	return err == nil

@@ -113,6 +113,8 @@ type head struct {
 	WriterStartMs int64  `json:"writer_start_ms"`
 	// WriteMs differs between a writer's heads, which shows that it is running.
 	WriteMs int64 `json:"write_ms"`
+	// IsVacant marks the last head of a writer that has left service or become the leader.
+	IsVacant bool `json:"is_vacant,omitempty"`
 
 	// The archive has every pack through PackNumber, which has PackName.
 	PackNumber registry.PackNumber `json:"pack_number"`

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -27,27 +28,39 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node/archive"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/archivetest"
+	"github.com/wuyan-lending/bcr/internal/testkit/ledgertest"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
 )
 
-// testLog is a Replica whose entries are ticks.
+// testLog is a Replica whose entries are ticks and seals.
 type testLog struct {
 	Replica
 	t     *testing.T
 	state *registry.Store
+	// claims builds the seals, on state.
+	claims *registrytest.Registry
 	// entries[i] has the index baseIndex+i+1. snapshots has the state after each appendTicks.
 	baseIndex uint64
 	entries   []*pb.Entry
 	snapshots map[uint64][]byte
+	// sealedPacks has those of appendSeal that a test has yet to check.
+	sealedPacks []sealedPack
+}
+
+type sealedPack struct {
+	index uint64
+	name  common.Hash
 }
 
 func newLog(t *testing.T) *testLog {
-	state := registrytest.New(t).Store
+	claims := registrytest.New(t)
+	claims.AddBlocks(21, ledgertest.NewEvent(registrytest.Liquidation, registrytest.Borrower))
+	state := claims.Store
 	metadata, err := proto.Marshal(&pb.AppliedMetadata{Term: 1, Membership: &pb.Membership{Members: []*pb.Member{{Id: 1}}}})
 	require.NoError(t, err)
 	_, err = state.Apply(nil, statemachine.Applied{Index: entriesPerGroup - 100, Metadata: metadata})
 	require.NoError(t, err)
-	log := &testLog{t: t, state: state, baseIndex: entriesPerGroup - 100, snapshots: map[uint64][]byte{}}
+	log := &testLog{t: t, state: state, claims: claims, baseIndex: entriesPerGroup - 100, snapshots: map[uint64][]byte{}}
 	log.appendTicks(1, 1)
 	return log
 }
@@ -69,6 +82,17 @@ func (l *testLog) appendTicks(term uint64, count int) (lastIndex uint64) {
 	require.NoError(l.t, core.ApplyChunk(l.state, &pb.LogChunk{AfterIndex: l.baseIndex, Entries: l.entries}))
 	l.snapshots[l.getLastIndex()] = takeSnapshot(l.t, l.state)
 	return l.getLastIndex()
+}
+
+// appendSeal appends a claim with a pack of its own, which the next appendTicks applies.
+func (l *testLog) appendSeal(term uint64) {
+	seal := l.claims.BuildSeal(l.claims.NewClaim(0, 20))
+	seal.BodyOffset, seal.BodySize = 1, 1
+	command := registry.EncodeSealBatch(&registry.PackReference{Name: seal.ID, Size: packBytes, KeepUntilIndex: math.MaxUint64, Term: term}, []*registry.Seal{seal})
+	data, err := proto.Marshal(&pb.Payload{RulesVersion: statemachine.RulesVersion, Body: &pb.Payload_Command{Command: command}})
+	require.NoError(l.t, err)
+	l.entries = append(l.entries, &pb.Entry{Term: term, Data: data})
+	l.sealedPacks = append(l.sealedPacks, sealedPack{l.getLastIndex(), seal.ID})
 }
 
 func (*testLog) WaitLinearizable(context.Context) (statemachine.CommitIndex, error) { return 0, nil }

@@ -12,7 +12,9 @@ const (
 	// maxWriterLag is the age of its log's end above which a writer lags. It leaves a successor the rest of 5 s.
 	maxWriterLag = 2 * time.Second
 	// takeoverDelay is how long the head stays unchanged before the first candidate takes over. Each later one waits another rankDelay.
-	takeoverDelay, rankDelay = 1500 * time.Millisecond, time.Second
+	takeoverDelay, rankDelay = 1500 * time.Millisecond, pollInterval
+	// A candidate whose Apply is over maxCandidateApplyDelay behind withdraws, unless the head has been unchanged for maxVacancy.
+	maxCandidateApplyDelay, maxVacancy = time.Second, 4 * time.Second
 	// trialDuration is the time that a new writer has to pass a lagging one.
 	trialDuration = 2 * time.Second
 	// The grace period doubles between these bounds, and ends once no head has lagged for graceResetDelay.
@@ -58,14 +60,18 @@ func (s *succession) recordFailure(now time.Time) {
 }
 
 func (s *succession) startGracePeriod(now time.Time) {
-	if now.Sub(s.doublingTime) > trialDuration+rankDelay { // The writer's id changes several times in one contest.
+	if now.Sub(s.doublingTime) > trialDuration+2*pollInterval { // The writer's id changes several times in one contest.
 		s.gracePeriod, s.doublingTime = min(2*s.gracePeriod, maxGracePeriod), now
 	}
 	s.gracePeriod, s.graceStartTime = max(s.gracePeriod, minGracePeriod), now
 }
 
 func (s *succession) hasWriterStopped(status core.Status, now time.Time) bool {
-	return now.Sub(s.changeTime) > takeoverDelay+time.Duration(s.getRank(status))*rankDelay
+	delay := time.Duration(s.getRank(status)) * rankDelay
+	if !s.lastHead.IsVacant {
+		delay += takeoverDelay
+	}
+	return now.Sub(s.changeTime) >= delay
 }
 
 func (s *succession) isTakeoverDue(status core.Status, now time.Time) bool {
@@ -93,10 +99,10 @@ func (h *head) isLagging() bool {
 }
 
 // losesTo reports whether the writer of h stops after reading other. If neither lags, the earlier one continues, and so keeps its checkpoint.
-func (h *head) losesTo(other head) bool {
+func (h head) losesTo(other head) bool {
 	order := cmp.Or(cmp.Compare(h.WriterStartMs, other.WriterStartMs), cmp.Compare(h.WriterID, other.WriterID))
 	switch {
-	case other.WriterID == 0 || other.WriterID == h.WriterID:
+	case other.WriterID == 0 || other.WriterID == h.WriterID || other.IsVacant:
 		return false
 	case h.isLagging() != other.isLagging():
 		return h.isLagging()

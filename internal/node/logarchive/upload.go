@@ -1,9 +1,8 @@
 package logarchive
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,22 +12,18 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wuyan-lending/bcr/internal/base/progress"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/consensus/core"
 	"github.com/wuyan-lending/bcr/internal/consensus/raftlog"
 	pb "github.com/wuyan-lending/bcr/internal/consensus/replicationpb"
-	"github.com/wuyan-lending/bcr/internal/node/archive"
 	"github.com/wuyan-lending/bcr/internal/node/packs/packcodec"
-	"github.com/wuyan-lending/bcr/internal/node/packs/packcore"
 	"github.com/wuyan-lending/bcr/internal/registry"
 )
 
 const (
 	// uploadInterval separates the uploads of the log. It is halved after one of at least busyUploadBytes.
-	uploadInterval, busyUploadBytes        = time.Second, 1 << 20
-	maxConcurrentSteps, maxConcurrentPacks = 16, 32
-	packsPerListing                        = 1024
+	uploadInterval, busyUploadBytes = time.Second, 1 << 20
+	maxConcurrentLogSteps           = 16
 	// minChunkCostBytes is the log that a restore could apply in the time that it spends on a request.
 	minChunkCostBytes = 16 << 10
 	// backgroundBytesPerSecond limits the reading back of packs, and each checkpoint that a restore can do without, so that neither
@@ -40,8 +35,9 @@ const (
 
 // upload is one replica's period as the writer. It ends at its first failure, so that another replica can try.
 //
-// One goroutine reads the log and starts steps. Their writes overlap, but each step changes the head only after all earlier ones, so
-// the head never counts an object that the archive lacks.
+// One goroutine reads the table of packs and the log, and starts a step for each object. Their writes overlap, but each step changes the
+// head only after all earlier ones of its queue, so the head never counts an object that the archive lacks. A step of the log begins its
+// write only once every earlier step of a pack is done.
 type upload struct {
 	*shared
 	store          epochStore
@@ -49,10 +45,12 @@ type upload struct {
 	tasks          *errgroup.Group
 	isInCheckpoint atomic.Bool
 
-	// The goroutine that starts steps owns these. lastStepDone is closed once the head has every step through the position sentEnd.
-	sentEnd      raftlog.EntryID
-	lastStepDone chan struct{}
-	stepSlots    *semaphore.Weighted
+	// The goroutine that starts steps owns these. It has started those through sentPack and the position sentEnd.
+	sentPack            registry.Pack
+	sentEnd             raftlog.EntryID
+	packSteps, logSteps stepQueue
+
+	packWriteSlots, hedgeSlots *semaphore.Weighted
 
 	cancel context.CancelFunc
 	// err is set before done is closed.
@@ -66,9 +64,10 @@ type upload struct {
 func newUpload(ctx context.Context, common *shared, store epochStore, stored head) (*upload, context.Context) {
 	u := &upload{
 		shared: common, store: store, head: stored, done: make(chan struct{}),
-		sentEnd: stored.LogEnd, lastStepDone: make(chan struct{}), stepSlots: semaphore.NewWeighted(maxConcurrentSteps),
+		sentPack: registry.Pack{Number: stored.PackNumber, Name: stored.PackName}, sentEnd: stored.LogEnd,
+		packSteps: newStepQueue(packsPerListing), logSteps: newStepQueue(maxConcurrentLogSteps),
+		packWriteSlots: semaphore.NewWeighted(maxConcurrentPacks), hedgeSlots: semaphore.NewWeighted(maxConcurrentHedges),
 	}
-	close(u.lastStepDone)
 	ctx, u.cancel = context.WithCancel(ctx)
 	u.tasks, ctx = errgroup.WithContext(ctx)
 	return u, ctx
@@ -77,7 +76,7 @@ func newUpload(ctx context.Context, common *shared, store epochStore, stored hea
 func startUpload(ctx context.Context, common *shared, store epochStore, stored head, status core.Status) *upload {
 	common.config.Logger.Info("archiving the log", "after_index", stored.LogEnd.Index, "after_pack", stored.PackNumber,
 		"previous_writer", stored.WriterID, "was_lagging", stored.isLagging())
-	stored.WriterID, stored.WriterStartMs = status.ID, time.Now().UnixMilli()
+	stored.WriterID, stored.WriterStartMs, stored.IsVacant = status.ID, time.Now().UnixMilli(), false
 	u, ctx := newUpload(ctx, common, store, stored)
 	u.beganAsLeader = status.LeaderID == status.ID
 	u.tasks.Go(func() error {
@@ -114,10 +113,9 @@ func (u *upload) hasEnded() bool {
 	}
 }
 
-// shouldYield reports whether another replica should be the writer, given the stored head.
-func (u *upload) shouldYield(status core.Status, stored head) bool {
-	own := u.getHead()
-	return own.losesTo(stored) || status.LeaderID == status.ID && !u.beganAsLeader && !u.isInCheckpoint.Load()
+// shouldVacate reports whether this replica should leave the role to any other.
+func (u *upload) shouldVacate(status core.Status) bool {
+	return status.Refusal != nil || status.LeaderID == status.ID && !u.beganAsLeader && !u.isInCheckpoint.Load()
 }
 
 // getHead returns the head to write now.
@@ -149,23 +147,37 @@ func (u *upload) newBackgroundPacer() func(ctx context.Context, byteCount int) e
 	}
 }
 
-// startStep waits for a slot, and then runs step in the background. step must call waitForEarlier before it changes the head.
-func (u *upload) startStep(ctx context.Context, step func(waitForEarlier func() error) error) error {
-	if err := u.stepSlots.Acquire(ctx, 1); err != nil {
+// stepQueue orders steps. lastDone is closed once the head has all of them, and never after a failure.
+type stepQueue struct {
+	slots    *semaphore.Weighted
+	lastDone chan struct{}
+}
+
+func newStepQueue(slotCount int64) stepQueue {
+	queue := stepQueue{semaphore.NewWeighted(slotCount), make(chan struct{})}
+	close(queue.lastDone)
+	return queue
+}
+
+func waitForStep(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// startStep waits for a slot of queue, and then runs step in the background. step must call waitForEarlier before it changes the head.
+func (u *upload) startStep(ctx context.Context, queue *stepQueue, step func(waitForEarlier func() error) error) error {
+	if err := queue.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	earlierDone, done := u.lastStepDone, make(chan struct{})
-	u.lastStepDone = done
+	earlierDone, done := queue.lastDone, make(chan struct{})
+	queue.lastDone = done
 	u.tasks.Go(func() error {
-		defer u.stepSlots.Release(1)
-		err := step(func() error {
-			select {
-			case <-earlierDone:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
+		defer queue.slots.Release(1)
+		err := step(func() error { return waitForStep(ctx, earlierDone) })
 		if err == nil {
 			close(done)
 		}
@@ -174,122 +186,70 @@ func (u *upload) startStep(ctx context.Context, step func(waitForEarlier func() 
 	return nil
 }
 
-// uploadNewestView uploads the packs through the newest position. It then starts the steps that upload the log and, if one is due, a checkpoint.
+// uploadNewestView starts the steps that upload the packs and the log through the newest position and, if one is due, a checkpoint.
 func (u *upload) uploadNewestView(ctx context.Context) (costBytes uint64, _ error) {
-	startMs := time.Now().UnixMilli()
-	// The view is thus at least as new as the head, unless a vouch has given up the head's entries.
-	if _, err := u.config.Replica.WaitLinearizable(ctx); err != nil {
-		return 0, err
-	}
-	view, err := u.config.GetView()
+	// The view is at least as new as the head, unless a vouch has given up the head's entries.
+	newest, view, err := u.takeSample(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer view.Release()
-	unixMs := time.Now().UnixMilli()
-	last, err := core.IdentifyApplied(view.GetApplied())
-	if err == nil {
-		err = u.uploadPacks(ctx, view)
+	for _, earlier := range u.history.listBacklog(u.sentEnd.Index, newest) {
+		if _, err := u.uploadThrough(ctx, view, earlier); err != nil {
+			return 0, err
+		}
+		if u.sentEnd != earlier.last {
+			break
+		}
+		if err := u.startEndStep(ctx, earlier, nil); err != nil {
+			return 0, err
+		}
 	}
-	if err == nil {
-		costBytes, err = u.uploadLog(ctx, last, unixMs)
-	}
-	if err != nil {
+	if costBytes, err = u.uploadThrough(ctx, view, newest); err != nil {
 		return 0, err
 	}
-	isContinued := u.sentEnd == last
-	if !isContinued && u.sentEnd.Index != 0 {
-		u.config.Logger.Warn("the archived log has a gap, which a new checkpoint will end", "after_index", u.sentEnd.Index, "through_index", last.Index)
+	return costBytes, u.startEndStep(ctx, newest, view)
+}
+
+func (u *upload) uploadThrough(ctx context.Context, view *registry.View, end sample) (costBytes uint64, _ error) {
+	if err := u.uploadPacks(ctx, view, end.packCount); err != nil {
+		return 0, err
 	}
-	u.sentEnd = last
-	view.Retain()
-	err = u.startStep(ctx, func(waitForEarlier func() error) error {
-		defer view.Release()
-		if err := waitForEarlier(); err != nil {
+	return u.uploadLog(ctx, end.last, end.unixMs)
+}
+
+// startEndStep makes the head's log end at end, or begin there after a gap. view is nil, or that of end for a checkpoint.
+func (u *upload) startEndStep(ctx context.Context, end sample, view *registry.View) error {
+	isContinued := u.sentEnd == end.last
+	if !isContinued && u.sentEnd.Index != 0 {
+		u.config.Logger.Warn("the archived log has a gap, which a new checkpoint will end", "after_index", u.sentEnd.Index, "through_index", end.last.Index)
+	}
+	u.sentEnd = end.last
+	packsDone := u.packSteps.lastDone
+	releaseView := func() {}
+	if view != nil {
+		view.Retain()
+		releaseView = view.Release
+	}
+	err := u.startStep(ctx, &u.logSteps, func(waitForEarlier func() error) error {
+		defer releaseView()
+		if err := cmp.Or(waitForStep(ctx, packsDone), waitForEarlier()); err != nil {
 			return err
 		}
 		u.editHead(func(h *head) {
-			if h.LogEnd, h.LogEndMs = last, startMs; !isContinued {
-				h.LogStart = last
+			if h.LogEnd, h.LogEndMs = end.last, end.startMs; !isContinued {
+				h.LogStart = end.last
 			}
 		})
-		u.startCheckpointIfDue(ctx, view, unixMs)
+		if view != nil {
+			u.startCheckpointIfDue(ctx, view, end.unixMs)
+		}
 		return nil
 	})
 	if err != nil {
-		view.Release()
+		releaseView()
 	}
-	return costBytes, err
-}
-
-// uploadPacks starts again with the first pack if the table differs from that of the head, as after a vouch.
-func (u *upload) uploadPacks(ctx context.Context, view *registry.View) error {
-	current := u.getHead()
-	if current.PackNumber != 0 {
-		packs, err := view.ListPacks(current.PackNumber-1, 1)
-		if err != nil {
-			return err
-		}
-		if len(packs) == 0 || packs[0].Name != current.PackName {
-			current.PackNumber = 0
-		}
-	}
-	var reportProgress progress.Func
-	if current.LogEnd.Index == 0 {
-		reportProgress = progress.NewLoggerTo(u.config.Logger, "filling the archive")
-	}
-	for after := current.PackNumber; after < view.GetPackCount(); after += packsPerListing {
-		packs, err := view.ListPacks(after, packsPerListing)
-		if err != nil {
-			return err
-		}
-		if err := u.uploadListing(ctx, view, packs, reportProgress); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// uploadListing advances the head with each pack, so that a failure or another writer repeats only those in transit.
-func (u *upload) uploadListing(ctx context.Context, view *registry.View, packs []registry.Pack, reportProgress progress.Func) error {
-	allowsEviction, packCount := view.GetArchive().AllowsEviction, view.GetPackCount()
-	isDone, doneCount := make([]bool, len(packs)), 0
-	recordPack := func(index int) {
-		u.editHead(func(h *head) {
-			for isDone[index] = true; doneCount < len(packs) && isDone[doneCount]; doneCount++ {
-				h.PackNumber, h.PackName = packs[doneCount].Number, packs[doneCount].Name
-			}
-		})
-		reportProgress.Report("packs", uint64(packs[index].Number), uint64(packCount))
-	}
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(maxConcurrentPacks)
-	for index, pack := range packs {
-		if pack.IsArchived {
-			recordPack(index)
-			continue
-		}
-		writes.Go(func() error {
-			// verifyPacks records a loss, after which a restore that keeps the archive does without that pack.
-			if err := u.uploadPack(ctx, pack); err != nil && (!allowsEviction || !errors.Is(err, packcore.ErrLost)) {
-				return err
-			}
-			recordPack(index)
-			return nil
-		})
-	}
-	return writes.Wait()
-}
-
-func (u *upload) uploadPack(ctx context.Context, pack registry.Pack) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	content, err := u.config.GetPack(ctx, pack)
-	if err != nil {
-		return fmt.Errorf("pack %d: %w", pack.Number, err)
-	}
-	return putBytes(ctx, u.store.bucket, archive.GetPackKey(pack.Name), content)
+	return err
 }
 
 // uploadLog starts the writes of the entries through last. sentEnd then differs from last if the replica's log does not continue it.
@@ -310,8 +270,12 @@ func (u *upload) uploadLog(ctx context.Context, last raftlog.EntryID, unixMs int
 		entries, costBytes := chunk.GetEntries(), uint64(max(proto.Size(chunk), minChunkCostBytes))
 		name := chunkName{after, raftlog.EntryID{Term: entries[len(entries)-1].GetTerm(), Index: after.Index + uint64(len(entries))}, unixMs}
 		u.sentEnd, totalCostBytes = name.last, totalCostBytes+costBytes
-		err = u.startStep(ctx, func(waitForEarlier func() error) error {
+		packsDone := u.packSteps.lastDone
+		err = u.startStep(ctx, &u.logSteps, func(waitForEarlier func() error) error {
 			content, err := proto.Marshal(chunk)
+			if err == nil {
+				err = waitForStep(ctx, packsDone)
+			}
 			if err == nil {
 				err = u.store.putObject(ctx, name.getKey(), content)
 			}

@@ -2,6 +2,7 @@ package logarchive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -59,11 +60,19 @@ func newPackFixture(t *testing.T, allowsEviction bool) *packFixture {
 			return f.copies[pack.Name], nil
 		},
 	}}}
-	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.NoError(t, f.uploadAllPacks(t))
 	var err error
 	f.packs, err = f.state.View().ListPacks(0, 3)
 	require.NoError(t, err)
 	return f
+}
+
+// uploadAllPacks continues from the head in a new upload, and waits for its steps.
+func (f *packFixture) uploadAllPacks(t *testing.T) error {
+	var ctx context.Context
+	f.upload, ctx = newUpload(t.Context(), f.shared, f.store, f.getHead())
+	err := f.uploadPacks(ctx, f.state.View(), f.state.View().GetPackCount())
+	return cmp.Or(f.tasks.Wait(), err)
 }
 
 func (f *packFixture) Propose(_ context.Context, _ core.Priority, command []byte) (any, error) {
@@ -90,7 +99,7 @@ func TestHeadCountsThePacksBeforeOneThatFailed(t *testing.T) {
 		}
 		return getPack(ctx, pack)
 	}
-	require.ErrorIs(t, f.uploadPacks(t.Context(), f.state.View()), os.ErrNotExist)
+	require.ErrorIs(t, f.uploadAllPacks(t), os.ErrNotExist)
 	require.EqualValues(t, 1, f.getHead().PackNumber)
 }
 
@@ -98,12 +107,12 @@ func TestOnlyTheFirstUploadLogsItsProgress(t *testing.T) {
 	f := newPackFixture(t, false)
 	var output bytes.Buffer
 	f.config.Logger, f.head = slog.New(slog.NewTextHandler(&output, nil)), head{}
-	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.NoError(t, f.uploadAllPacks(t))
 	require.Regexp(t, `phase=packs done=\d total=3`, output.String())
 
 	output.Reset()
 	f.head.PackNumber, f.head.LogEnd.Index = 0, 1
-	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.NoError(t, f.uploadAllPacks(t))
 	require.Empty(t, output.String())
 }
 
@@ -139,7 +148,7 @@ func (f *packFixture) sealLostPack(t *testing.T) (content []byte) {
 	seal.BodyOffset, seal.BodySize = 1, 1
 	reference := &registry.PackReference{Name: packcodec.ComputeName(content), Size: packBytes + 1, KeepUntilIndex: 1000, ArchiveIndex: f.state.View().GetArchive().URLIndex}
 	f.state.MustApply(registry.EncodeSealBatch(reference, []*registry.Seal{seal}))
-	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.NoError(t, f.uploadAllPacks(t))
 	return content
 }
 
@@ -178,7 +187,7 @@ func TestLostPacksKeepTheirPositionsAndStopNoOtherEviction(t *testing.T) {
 	seal := f.state.BuildSeal(f.state.NewClaim(0, 20))
 	seal.BodyOffset, seal.BodySize = 1, 1
 	f.state.MustApply(registry.EncodeSealBatch(&registry.PackReference{Name: f.packs[0].Name, Size: packBytes, KeepUntilIndex: 1000}, []*registry.Seal{seal}))
-	require.NoError(t, f.uploadPacks(t.Context(), f.state.View()))
+	require.NoError(t, f.uploadAllPacks(t))
 	number, err := f.verifyOnce(t)
 	require.NoError(t, err)
 	require.EqualValues(t, 5, number)
