@@ -47,9 +47,9 @@ const (
 	replicaCount = 5
 	// A proposer has checked a claim proposalLag claims before its seal, and a refutation follows it by refutationLag claims.
 	proposalLag, refutationLag = 10_000, 20_000
-	// One in falseClaimInterval claims omits the event of one of falseWalletCount wallets.
-	falseClaimInterval, falseWalletCount = 50, 1024
-	loadBlockCount                       = 4096
+	// A false claim omits the event of one of falseWalletCount wallets. The log has one in duplicateInterval refutations twice.
+	defaultFalseShare, falseWalletCount, duplicateInterval = 0.02, 1024, 4
+	loadBlockCount                                         = 4096
 	// The members of a claim are transfers of loadTokenCount tokens, in a range of up to memberHeightCount blocks.
 	loadTokenCount, memberHeightCount = 8, 10_000_000
 	// syncIntervalBytes is that of package replica.
@@ -69,6 +69,8 @@ type loadCase struct {
 	hasNewWallets bool
 	// hasTinyMembers gives a claim at most one member, to save disk space.
 	hasTinyMembers bool
+	// falseShare of 0 selects defaultFalseShare.
+	falseShare float64
 }
 
 // BenchmarkApply measures a state on disk that has -retained claims. Run it with -benchtime 1x. The times are µs a claim, and
@@ -85,11 +87,13 @@ func BenchmarkApply(b *testing.B) {
 		{name: "hot-account", batchSize: 100, hasHotAccount: true},
 		{name: "mixed-windows", batchSize: 100, hasMixedWindows: true},
 		{name: "batch-10", batchSize: 10, isUniform: true, hasNewWallets: true},
+		{name: "market-crash", batchSize: 50, isUniform: true, hasNewWallets: true, falseShare: 0.6},
 	} {
 		b.Run(next.name, func(b *testing.B) { load.measureClaims(b, next, *measuredCount) })
 	}
 	b.Run("reads", load.measureReads)
 	b.Run("restart", load.measureRestart)
+	b.Run("catch-up", load.measureCatchUp)
 }
 
 // bookLoad drives one state.
@@ -108,8 +112,10 @@ type bookLoad struct {
 	unreadSubjects []common.Address
 	// lastSequences has each wallet's last claim. refutations and indexes are by the claim count at which they are due.
 	lastSequences []registry.Sequence
-	refutations   map[int][]byte
+	refutations   map[int][][]byte
 	indexes       map[int]registry.CommitIndex
+	// recordedEntries gets each applied entry, unless it is nil.
+	recordedEntries []statemachine.Entry
 
 	claimCount, unsyncedBytes int
 	loadTimes
@@ -120,16 +126,19 @@ type loadTimes struct {
 	logBytes                          int
 }
 
-func newBookLoad(b *testing.B) *bookLoad {
+func newBookLoad(b *testing.B, edits ...func(*registry.Config)) *bookLoad {
 	l := &bookLoad{
 		t: b, random: rand.New(rand.NewPCG(1, 2)), wallets: make([]common.Address, *bookSize), lastSequences: make([]registry.Sequence, *bookSize),
-		refutations: make(map[int][]byte), indexes: make(map[int]registry.CommitIndex), evaluator: verdict.NewEvaluator(nil), // No event is revoked.
+		refutations: make(map[int][][]byte), indexes: make(map[int]registry.CommitIndex), evaluator: verdict.NewEvaluator(nil), // No event is revoked.
 	}
 	l.state = registrytest.New(b, enableSweepQuorum, func(config *registry.Config) {
 		config.FS, config.Directory, config.CacheBytes = vfs.Default, b.TempDir(), *cacheBytes
 		for i := range l.wallets {
 			l.wallets[i] = registrytest.DeriveWallet(i)
 			config.Genesis.Balances[l.wallets[i]] = 1 << 36
+		}
+		for _, edit := range edits {
+			edit(config)
 		}
 	})
 	var events []ledger.Event
@@ -213,11 +222,14 @@ func (l *bookLoad) drawSeal(selected loadCase, sequence registry.Sequence) *regi
 	seal.Claim, seal.ID, statement.Salt, statement.WindowMs = &statement, l.drawHash(), l.drawHash(), loadWindowMs
 	statement.Filter, statement.ThroughHeight = l.memberFilter, loadBlockCount/2+l.random.Uint64N(loadBlockCount/2)
 	memberCount := l.drawMemberCount()
-	isFalse := l.random.IntN(falseClaimInterval) == 0
+	isFalse := l.random.Float64() < cmp.Or(selected.falseShare, defaultFalseShare)
 	if isFalse {
 		proofIndex := l.random.IntN(falseWalletCount)
 		walletIndex, memberCount = len(l.wallets)-falseWalletCount+proofIndex, 0
-		l.refutations[l.claimCount+refutationLag] = registry.EncodeRefutation(seal.ID, l.wallets[l.random.IntN(300)], l.proofs[proofIndex])
+		command, dueCount := registry.EncodeRefutation(seal.ID, l.wallets[l.random.IntN(300)], l.proofs[proofIndex]), l.claimCount+refutationLag
+		if l.refutations[dueCount] = append(l.refutations[dueCount], command); l.random.IntN(duplicateInterval) == 0 {
+			l.refutations[dueCount+selected.batchSize] = append(l.refutations[dueCount+selected.batchSize], command)
+		}
 	}
 	statement.Subject, statement.Account = &l.wallets[walletIndex], l.wallets[walletIndex]
 	if selected.hasHotAccount && l.random.IntN(10) > 0 {
@@ -257,10 +269,10 @@ func (l *bookLoad) buildBatches(selected loadCase) (batches [][]statemachine.Ent
 		for i := range seals {
 			sequence++
 			seals[i] = l.drawSeal(selected, sequence)
-			if command := l.refutations[l.claimCount]; command != nil {
+			for _, command := range l.refutations[l.claimCount] {
 				entries = append(entries, statemachine.Entry{Command: command})
-				delete(l.refutations, l.claimCount)
 			}
+			delete(l.refutations, l.claimCount)
 			l.claimCount++
 		}
 		entries = append(entries, statemachine.Entry{Command: l.state.EncodeSeals(seals...)})
@@ -294,13 +306,19 @@ func (l *bookLoad) applyClaims(selected loadCase, claimCount int) {
 			l.applyEntries(entries)
 		}
 		l.serial, l.wall = l.serial+readCPUClock(l.t, unix.CLOCK_THREAD_CPUTIME_ID)-startCPU, l.wall+time.Since(startTime)
-		if reader.Wait(); l.unsyncedBytes >= syncIntervalBytes && len(synced) > 0 {
-			require.NoError(l.t, <-synced)
-			l.unsyncedBytes = 0
-			go func() { synced <- l.state.Store.Sync() }()
-		}
+		reader.Wait()
+		l.startSyncIfDue(synced)
 	}
 	require.NoError(l.t, <-synced)
+}
+
+// startSyncIfDue does nothing until synced has the result of the previous sync.
+func (l *bookLoad) startSyncIfDue(synced chan error) {
+	if l.unsyncedBytes >= syncIntervalBytes && len(synced) > 0 {
+		require.NoError(l.t, <-synced)
+		l.unsyncedBytes = 0
+		go func() { synced <- l.state.Store.Sync() }()
+	}
 }
 
 // readBesideTick makes a replica's share of the reads for the claims of one tick, each on the newest view.
@@ -345,6 +363,9 @@ func (l *bookLoad) applyEntries(entries []statemachine.Entry) {
 	startTime := time.Now()
 	results := l.state.ReplayEntries(entries)
 	l.longestApply = max(l.longestApply, time.Since(startTime))
+	if l.recordedEntries != nil {
+		l.recordedEntries = append(l.recordedEntries, entries...)
+	}
 	for _, result := range results {
 		for _, seal := range result.Seals {
 			result.Err = cmp.Or(result.Err, seal.Err)
@@ -437,6 +458,39 @@ func (l *bookLoad) measureRestart(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
 	stopProfile()
 	l.measureClaims(b, loadCase{name: "restart", batchSize: 500, isUniform: true, hasNewWallets: true}, claimsPerTick*loadWindowMs/creditMsPerTick)
+}
+
+// measureCatchUp applies -measured claims to a state that has just been opened, without pauses and in the large batches of a replica with a backlog.
+func (l *bookLoad) measureCatchUp(b *testing.B) {
+	const batchBytes = 12 << 20
+	l.t, l.recordedEntries = b, []statemachine.Entry{}
+	originalDirectory, copyDirectory := l.state.Config.Directory, b.TempDir()
+	l.state.Restart(func() { require.NoError(b, os.CopyFS(copyDirectory, os.DirFS(originalDirectory))) })
+	l.applyClaims(loadCase{batchSize: 100, isUniform: true, hasNewWallets: true}, *measuredCount)
+	entries, synced := l.recordedEntries, make(chan error, 1)
+	l.recordedEntries, l.state.Config.Directory = nil, copyDirectory
+	l.state.Restart(debug.FreeOSMemory)
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer startProfile(b, "catch-up")()
+	synced <- nil
+	startTime, startCPU, initialBackground := time.Now(), readCPUClock(b, unix.CLOCK_THREAD_CPUTIME_ID), getBackgroundTime(b)
+	for len(entries) > 0 {
+		count := 0
+		for endBytes := l.unsyncedBytes + batchBytes; count < len(entries) && l.unsyncedBytes < endBytes; count++ {
+			l.unsyncedBytes += len(entries[count].Command)
+		}
+		l.state.ReplayEntries(entries[:count])
+		entries = entries[count:]
+		l.startSyncIfDue(synced)
+	}
+	b.ReportMetric(time.Since(startTime).Seconds()*1e6/float64(*measuredCount), "wall-µs")
+	b.ReportMetric((readCPUClock(b, unix.CLOCK_THREAD_CPUTIME_ID)-startCPU).Seconds()*1e6/float64(*measuredCount), "serial-µs")
+	b.ReportMetric((getBackgroundTime(b)-initialBackground).Seconds()*1e6/float64(*measuredCount), "background-µs")
+	b.ReportMetric(0, "ns/op")
+	require.NoError(b, <-synced)
+	l.state.Restart(func() { l.state.Config.Directory = originalDirectory }) // copyDirectory is removed next.
 }
 
 // getBackgroundTime returns the CPU time of the other threads: flushes, compactions and garbage collection.
