@@ -32,8 +32,8 @@ type pendingWrites struct {
 	writeRows func(put func(key, value []byte))
 }
 
-func (w *pendingWrites) discardWrites() {
-	w.ClearWrites()
+// releaseEntries drops the references to the memory of the log entries and the deltas.
+func (w *pendingWrites) releaseEntries() {
 	clear(w.nodes)
 	w.nodes, w.writeRows = w.nodes[:0], nil
 }
@@ -41,8 +41,8 @@ func (w *pendingWrites) discardWrites() {
 // commit is the part of a transaction's writes that no decision of the next transaction usually depends on: the wallet nodes, the last
 // batch of its claims, and the pairs for Pebble. It runs beside that transaction, and at most one is unfinished at any time.
 //
-// The transaction's View is published at once. A read that needs one of these writes waits until done is closed, whether the
-// view or the writer makes it. So both see exactly their commit position, and a verdict rarely waits.
+// The transaction's View is published at once. Its reads of these writes wait until done is closed, so it sees exactly its commit
+// position, and a verdict rarely waits. The next transaction reads the pairs from their buffer instead.
 //
 // A commit is also the keyspace.Source of its View.
 type commit struct {
@@ -51,8 +51,6 @@ type commit struct {
 	previousSequence Sequence
 	// claims is the last batch of claims through this commit, or nil if the files had all of them.
 	claims claimWaiter
-	// writeCounts has the number of the commit's writes to each table.
-	writeCounts [keyspace.TableCount]int
 
 	// These are set when done is closed. snapshot is never nil then, but lacks writes after an error.
 	snapshot *pebble.Snapshot
@@ -70,11 +68,7 @@ func newFinishedCommit(db *database) *commit {
 func (d *database) startCommit(writes *pendingWrites, previous *state, lastSequence Sequence) *commit {
 	d.waitForCommit()
 	started, extents := &commit{done: make(chan struct{}), previousSequence: previous.counters.LastSequence}, previous.extents
-	started.writeCounts = writes.CountWrites()
-	writeCount := len(writes.nodes)
-	for _, count := range started.writeCounts {
-		writeCount += count
-	}
+	writeCount := len(writes.nodes) + writes.CountWrites()
 	finishClaims := d.writerCache.appender.TakeBatch()
 	started.claims = d.writerCache.appender.GetLastBatch()
 	run := func() {
@@ -83,10 +77,9 @@ func (d *database) startCommit(writes *pendingWrites, previous *state, lastSeque
 		finishClaims()
 		err := cmp.Or(started.claims.WaitForClaims(lastSequence), d.appendNodes(writes.nodes, &extents))
 		if err == nil {
-			writes.writeRows(func(key, value []byte) { writes.AddWrite(pebble.InternalKeyKindSet, key, value) })
-			err = writes.CommitWrites()
+			err = writes.CommitWrites(writes.writeRows)
 		}
-		writes.discardWrites()
+		writes.releaseEntries()
 		started.snapshot, started.err = d.pebble.NewSnapshot(), d.RecordFailure(err)
 	}
 	if d.lastCommit = started; writeCount > maxInlineWriteCount {
@@ -98,16 +91,12 @@ func (d *database) startCommit(writes *pendingWrites, previous *state, lastSeque
 }
 
 // waitForCommit returns once every transaction is in Pebble, or has failed d. Only the writer may call it.
-func (d *database) waitForCommit() {
-	if d.lastCommit != nil {
-		<-d.lastCommit.done
-	}
-}
+func (d *database) waitForCommit() { d.lastCommit.waitUntilDone() }
 
-// waitForTable is waitForCommit, unless the last commit does not change table.
-func (d *database) waitForTable(table keyspace.Table) {
-	if d.lastCommit != nil && d.lastCommit.writeCounts[table] > 0 {
-		<-d.lastCommit.done
+// waitUntilDone returns at once if c is nil.
+func (c *commit) waitUntilDone() {
+	if c != nil {
+		<-c.done
 	}
 }
 

@@ -48,6 +48,8 @@ type delta struct {
 	count, committedCount int
 	// The values of the change log through lastLogNumber have no change of a later delta. It is 0 if no value ends in this delta.
 	lastLogNumber uint64
+	// waitForCommit is that of the Table.WaitForFolds that starts the fold.
+	waitForCommit func()
 }
 
 func newDelta(ordinal uint32, capacity int) *delta {

@@ -139,8 +139,8 @@ func (t *Table) TakeChanges() (write func(put func(key, value []byte))) {
 }
 
 // WaitForFolds must precede the first PutRow of each commit. It starts the folds that are due, and releases the deltas that have
-// been folded. It blocks only if more than maxFullDeltaCount are left, and in waitForCommit, which must return once the database
-// has the pairs of every TakeChanges.
+// been folded. It blocks only if more than maxFullDeltaCount are left. A fold first calls waitForCommit on its own goroutine, which must
+// return once the database has the pairs of every earlier TakeChanges.
 func (t *Table) WaitForFolds(waitForCommit func()) error {
 	for {
 		deltas, folded := t.current.deltas, t.folded.Load()
@@ -149,7 +149,7 @@ func (t *Table) WaitForFolds(waitForCommit func()) error {
 			t.current.deltas, t.current.cache, t.unfoldedIndex = deltas, folded.cache, t.unfoldedIndex-foldedCount
 		}
 		for ; t.unfoldedIndex < min(len(deltas)-1, maxFullDeltaCount); t.unfoldedIndex++ {
-			waitForCommit()
+			deltas[t.unfoldedIndex].waitForCommit = waitForCommit
 			t.fullDeltas <- deltas[t.unfoldedIndex]
 		}
 		if len(deltas)-1 <= maxFullDeltaCount {
@@ -184,6 +184,7 @@ func (t *Table) foldDeltas(ctx context.Context) {
 func (t *Table) foldDelta(ctx context.Context, full *delta) error {
 	// The batches are small, because the writer's next commit waits for the one in progress.
 	const rowsPerBatch = 128
+	full.waitForCommit()
 	var queue prefetch.Queue
 	updated := t.folded.Load().cache
 	for changes := range slices.Chunk(listLatestChanges([]*delta{full}, full.count), rowsPerBatch) {

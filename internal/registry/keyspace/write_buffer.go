@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -23,24 +24,32 @@ type write struct {
 
 // tableWrites is the part of a WriteBuffer for one table.
 type tableWrites struct {
-	// writes is in program order until CommitWrites sorts it. No write precedes a range deletion that covers its key.
+	// writes is in program order. No write precedes a range deletion that covers its key.
 	writes []write
 	// indexedCount is the length of the prefix of writes that is in WriteBuffer.indexed.
 	indexedCount int
+	// isRead is set by the first read, which decides whether WriteBuffer.indexed gets the previous buffer's writes too.
+	isRead, hasPreviousWrites bool
 }
 
 // WriteBuffer holds the uncommitted writes of a transaction, and reads through them. It differs from an indexed
 // Pebble batch in two ways: it indexes the writes to a table only if that table is read, and it commits in key
 // order, because the memtable is a skip list that starts each search from the previous key. One goroutine at a time owns it.
+//
+// A read never waits for the commit of the previous transaction. It repeats that one's writes to the table beneath its own, which
+// gives the same result whether or not the database has them yet.
 type WriteBuffer struct {
 	Database *pebble.DB
-	// WaitForTable, unless nil, returns once Database has every earlier write to a table.
-	WaitForTable func(Table)
+	// Previous is nil, or the only other buffer whose writes Database may lack. Its CommitWrites may be concurrent, and no other method.
+	Previous *WriteBuffer
 
 	content []byte
 	tables  [TableCount]tableWrites
 	// indexed is nil until a read needs it.
 	indexed *pebble.Batch
+	// CommitWrites changes only these.
+	sorted      []write
+	isCommitted atomic.Bool
 }
 
 // AddWrite copies key and value. A range deletion must lie within one table.
@@ -59,12 +68,12 @@ func (b *WriteBuffer) AddWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	target.writes = append(target.writes, write{binary.BigEndian.Uint64(sortKey[:]), keyStart, keyStart + len(key), len(b.content), kind})
 }
 
-// CountWrites returns the number of the writes to each table.
-func (b *WriteBuffer) CountWrites() (counts [TableCount]int) {
+// CountWrites returns the number of the writes to all tables.
+func (b *WriteBuffer) CountWrites() (count int) {
 	for i := range b.tables {
-		counts[i] = len(b.tables[i].writes)
+		count += len(b.tables[i].writes)
 	}
-	return counts
+	return count
 }
 
 // Get implements Source.
@@ -87,17 +96,19 @@ func (b *WriteBuffer) NewIter(options *pebble.IterOptions) (*pebble.Iterator, er
 
 // prepareRead returns a reader that sees every write to target.
 func (b *WriteBuffer) prepareRead(target Table) (Source, error) {
-	if b.WaitForTable != nil {
-		b.WaitForTable(target)
-	}
 	pending := &b.tables[target]
-	if len(pending.writes) == 0 {
+	var previousWrites []write
+	if !pending.isRead && b.Previous != nil && !b.Previous.isCommitted.Load() {
+		previousWrites = b.Previous.tables[target].writes
+		pending.hasPreviousWrites = len(previousWrites) > 0
+	}
+	if pending.isRead = true; len(pending.writes) == 0 && !pending.hasPreviousWrites {
 		return b.Database, nil
 	}
 	if b.indexed == nil {
 		b.indexed = b.Database.NewIndexedBatch()
 	}
-	err := b.copyWrites(b.indexed, pending.writes[pending.indexedCount:])
+	err := cmp.Or(b.Previous.copyWrites(b.indexed, previousWrites), b.copyWrites(b.indexed, pending.writes[pending.indexedCount:]))
 	pending.indexedCount = len(pending.writes)
 	return b.indexed, err
 }
@@ -131,17 +142,22 @@ func (b *WriteBuffer) compareWrites(left, right write) int {
 	return cmp.Or(bytes.Compare(b.getKey(left), b.getKey(right)), left.keyStart-right.keyStart)
 }
 
-// CommitWrites applies the writes atomically, without waiting for the disk. Only ClearWrites may follow it.
-func (b *WriteBuffer) CommitWrites() error {
+// CommitWrites applies the writes atomically, without waiting for the disk. It includes the pairs that writeExtra puts, which no read
+// through a buffer may depend on. Only ClearWrites may follow it.
+func (b *WriteBuffer) CommitWrites(writeExtra func(put func(key, value []byte))) error {
 	batch := b.Database.NewBatchWithSize(len(b.content) * 9 / 8) // The margin is for the record headers.
 	defer batch.Close()
 	for i := range b.tables {
-		slices.SortFunc(b.tables[i].writes, b.compareWrites)
-		if err := b.copyWrites(batch, b.tables[i].writes); err != nil {
+		b.sorted = append(b.sorted[:0], b.tables[i].writes...)
+		slices.SortFunc(b.sorted, b.compareWrites)
+		if err := b.copyWrites(batch, b.sorted); err != nil {
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	writeExtra(func(key, value []byte) { _ = batch.Set(key, value, nil) }) // Only an indexed batch can fail.
+	err := batch.Commit(pebble.NoSync)
+	b.isCommitted.Store(err == nil)
+	return err
 }
 
 // ClearWrites empties b for another transaction.
@@ -150,10 +166,11 @@ func (b *WriteBuffer) ClearWrites() {
 		_ = b.indexed.Close() // Only a second Close fails.
 	}
 	if cap(b.content) > maxRetainedBufferBytes {
-		*b = WriteBuffer{Database: b.Database}
+		*b = WriteBuffer{Database: b.Database, Previous: b.Previous}
 	}
 	b.content, b.indexed = b.content[:0], nil
+	b.isCommitted.Store(false)
 	for i := range b.tables {
-		b.tables[i].writes, b.tables[i].indexedCount = b.tables[i].writes[:0], 0
+		b.tables[i] = tableWrites{writes: b.tables[i].writes[:0]}
 	}
 }

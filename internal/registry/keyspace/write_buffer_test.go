@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,8 +26,21 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 		require.NoError(t, err)
 		defer db.Close()
-		buffer := &WriteBuffer{Database: db}
+		buffer := &WriteBuffer{Database: db, Previous: &WriteBuffer{Database: db}}
+		buffer.Previous.Previous = buffer
 		defer buffer.ClearWrites()
+		defer buffer.Previous.ClearWrites()
+		// previousContent is nil once the previous buffer is committed.
+		var previousContent map[Table]map[string]string
+		finishCommit := func(t *rapid.T) {
+			if previousContent != nil {
+				require.NoError(t, buffer.Previous.CommitWrites(func(func(key, value []byte)) {}))
+			}
+			for target, content := range previousContent {
+				require.Equal(t, content, readTable(t, db, target))
+			}
+			previousContent = nil
+		}
 		expected := map[Table]map[string]string{DeadlineTable: {}, EventTable: {}}
 		tables, numbers := rapid.SampledFrom([]Table{DeadlineTable, EventTable}), rapid.Uint64Max(2)
 		drawKey := func(t *rapid.T) []byte {
@@ -52,12 +66,12 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 				target := tables.Draw(t, "table")
 				require.Equal(t, expected[target], readTable(t, buffer, target))
 			},
-			"commit": func(t *rapid.T) {
-				require.NoError(t, buffer.CommitWrites())
+			"finish the commit": finishCommit,
+			"start a commit": func(t *rapid.T) {
+				finishCommit(t)
+				previousContent = map[Table]map[string]string{DeadlineTable: maps.Clone(expected[DeadlineTable]), EventTable: maps.Clone(expected[EventTable])}
+				buffer = buffer.Previous
 				buffer.ClearWrites()
-				for target, content := range expected {
-					require.Equal(t, content, readTable(t, db, target))
-				}
 			},
 		})
 	})
