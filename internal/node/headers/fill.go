@@ -22,6 +22,10 @@ type chunkState struct {
 	isAssigned bool
 	// isRequested means that a lookup has failed, so the chunk is filled before the others.
 	isRequested bool
+	// hasStarted means that the chunk has had a task.
+	hasStarted bool
+	// isDeferred means that its first task found valid entries at both ends, and left the others to the scanner.
+	isDeferred bool
 }
 
 // fillTask is the unverified part of one chunk under one view.
@@ -29,23 +33,48 @@ type fillTask struct {
 	view       *View
 	chunkIndex int
 	heights    heightRange
+	// mayDefer is set for the first task of a whole chunk that no lookup waits for.
+	mayDefer bool
+}
+
+// role selects the chunks of a goroutine. The one scanner verifies the deferred ones, and the workers fill all others.
+type role int
+
+const (
+	workerRole role = iota
+	scannerRole
+	roleCount
+)
+
+func (c chunkState) getRole() role {
+	if c.isDeferred {
+		return scannerRole
+	}
+	return workerRole
 }
 
 // Run verifies the stored entries, fetches the missing ones and follows the checkpoint, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for range workerCount {
-		workers.Go(func() { s.runWorker(ctx) })
+		workers.Go(func() { s.runTasks(ctx, workerRole) })
 	}
+	workers.Go(func() { s.runTasks(ctx, scannerRole) })
 	<-ctx.Done()
 	s.mutex.Lock()
-	s.workAvailable.Broadcast()
+	for _, condition := range s.workAvailable {
+		condition.Broadcast()
+	}
 	s.mutex.Unlock()
 	workers.Wait()
 }
 
-func (s *Store) runWorker(ctx context.Context) {
-	for task := s.waitForTask(ctx); task != nil; task = s.waitForTask(ctx) {
+func (s *Store) runTasks(ctx context.Context, runner role) {
+	for task := s.waitForTask(ctx, runner); task != nil; task = s.waitForTask(ctx, runner) {
+		if task.mayDefer && task.view.hasEntry(task.heights.From) && task.view.hasEntry(task.heights.Through) {
+			s.deferTask(task)
+			continue
+		}
 		err := s.fillRange(ctx, task.view, task.heights)
 		if err != nil && ctx.Err() == nil {
 			s.failureLog.Do(func() {
@@ -54,15 +83,15 @@ func (s *Store) runWorker(ctx context.Context) {
 			})
 			time.Sleep(fillRetryDelay)
 		}
-		s.finishTask(task, err == nil)
+		if s.finishTask(task, err == nil); runner == scannerRole {
+			s.wakeWorker()               // The chunk may need another attempt.
+			_ = s.config.WaitForLog(ctx) // A log that is blocked needs no processor.
+		}
 	}
 }
 
 func (s *Store) fillRange(ctx context.Context, view *View, heights heightRange) error {
-	if view.hasEntry(heights.From) {
-		heights.From += uint64(len(view.readValidEntries(heights)) / entryBytes)
-	}
-	if heights.From > heights.Through {
+	if heights.From = view.findInvalidHeight(heights); heights.From > heights.Through {
 		return nil
 	}
 	entries, err := view.fetchEntries(ctx, heights)
@@ -78,22 +107,24 @@ func (s *Store) fillRange(ctx context.Context, view *View, heights heightRange) 
 }
 
 // waitForTask assigns a chunk to the caller. It returns nil when ctx has ended.
-func (s *Store) waitForTask(ctx context.Context) *fillTask {
+func (s *Store) waitForTask(ctx context.Context, runner role) *fillTask {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ctx.Err() == nil {
-		if task := s.selectTask(); task != nil {
-			s.chunks[task.chunkIndex].isAssigned, s.chunks[task.chunkIndex].isRequested = true, false
-			s.workAvailable.Signal() // There may be more tasks.
+		if task := s.selectTask(runner); task != nil {
+			chunk := &s.chunks[task.chunkIndex]
+			task.mayDefer = s.config.WaitForLog != nil && !chunk.hasStarted && !chunk.isRequested && task.heights.countHeights() == chunkHeaderCount
+			chunk.isAssigned, chunk.isRequested, chunk.hasStarted = true, false, true
+			s.workAvailable[runner].Signal() // There may be more tasks.
 			return task
 		}
-		s.workAvailable.Wait()
+		s.workAvailable[runner].Wait()
 	}
 	return nil
 }
 
 // selectTask prefers requested chunks, and among equals the newest, which every new claim needs. It requires s.mutex.
-func (s *Store) selectTask() *fillTask {
+func (s *Store) selectTask(runner role) *fillTask {
 	var selected *fillTask
 	view := s.view.Load()
 	for i := len(s.chunks) - 1; i >= 0; i-- {
@@ -102,7 +133,7 @@ func (s *Store) selectTask() *fillTask {
 			From:    s.getChunkStart(i) + chunk.verifiedCount,
 			Through: min(s.getChunkStart(i+1)-1, view.Checkpoint.Height),
 		}
-		if chunk.isAssigned || heights.From > heights.Through || (selected != nil && !chunk.isRequested) {
+		if chunk.isAssigned || chunk.getRole() != runner || heights.From > heights.Through || (selected != nil && !chunk.isRequested) {
 			continue
 		}
 		selected = &fillTask{view: view, chunkIndex: i, heights: heights}
@@ -113,14 +144,28 @@ func (s *Store) selectTask() *fillTask {
 	return selected
 }
 
+func (s *Store) deferTask(task *fillTask) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	chunk := &s.chunks[task.chunkIndex]
+	chunk.isAssigned, chunk.isDeferred = false, s.isCurrent(task) && !chunk.isRequested
+	s.workAvailable[scannerRole].Signal()
+}
+
+func (s *Store) wakeWorker() { s.workAvailable[workerRole].Signal() }
+
+// isCurrent reports whether no unfreeze has followed the start of task.
+func (s *Store) isCurrent(task *fillTask) bool {
+	return len(task.view.lastGoodHeights) == len(s.view.Load().lastGoodHeights)
+}
+
 func (s *Store) finishTask(task *fillTask, isFilled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	chunk, startHeight := &s.chunks[task.chunkIndex], s.getChunkStart(task.chunkIndex)
-	chunk.isAssigned = false
+	chunk.isAssigned, chunk.isDeferred = false, false
 	// An unfreeze or a failed lookup during the task shortens the verified prefix.
-	isCurrent := len(task.view.lastGoodHeights) == len(s.view.Load().lastGoodHeights)
-	if isFilled && isCurrent && startHeight+chunk.verifiedCount == task.heights.From {
+	if isFilled && s.isCurrent(task) && startHeight+chunk.verifiedCount == task.heights.From {
 		chunk.verifiedCount += task.heights.countHeights()
 	}
 	if isFilled {
@@ -134,8 +179,8 @@ func (s *Store) requestHeight(height uint64) {
 	defer s.mutex.Unlock()
 	chunkIndex := s.getChunkIndex(height)
 	chunk := &s.chunks[chunkIndex]
-	chunk.verifiedCount, chunk.isRequested = min(chunk.verifiedCount, height-s.getChunkStart(chunkIndex)), true
-	s.workAvailable.Signal()
+	chunk.verifiedCount, chunk.isRequested, chunk.isDeferred = min(chunk.verifiedCount, height-s.getChunkStart(chunkIndex)), true, false
+	s.wakeWorker()
 }
 
 func (s *Store) getChunkIndex(height uint64) int {

@@ -32,15 +32,18 @@ const (
 	defaultWriteTimeout = 10 * time.Second
 )
 
-// Config configures a Store. Sources, Logger and Metrics are optional.
+// Config configures a Store. Sources, WaitForLog, Logger and Metrics are optional.
 type Config struct {
 	Directory string
 	Source    ledger.Source
 	// Sources are untrusted servers of Source, in order of preference.
 	Sources   []bcrv1connect.SourceServiceClient
 	Transport *transport.Transport
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// WaitForLog returns once the replica is not catching up. If it is set, one goroutine verifies the stored entries, and calls it after
+	// each chunk. Lookups do not depend on that scan, which takes a second of CPU time for 40M headers.
+	WaitForLog func(context.Context) error
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Store is one replica's header table. It is safe for concurrent use.
@@ -62,8 +65,8 @@ type Store struct {
 	mutex sync.Mutex
 	// chunks has one element for each chunk up to the view's checkpoint, and never shrinks.
 	chunks []chunkState
-	// workAvailable wakes an idle worker.
-	workAvailable *sync.Cond
+	// workAvailable wakes an idle goroutine of a role.
+	workAvailable [roleCount]*sync.Cond
 	// progressed is closed and replaced whenever a lookup that failed may now succeed.
 	progressed chan struct{}
 }
@@ -87,7 +90,9 @@ func Open(config Config) (*Store, error) {
 			Name: "bcr_headers_fetched_total", Help: "Headers fetched from a source or a peer.",
 		}, []string{"origin"}),
 	}
-	store.workAvailable = sync.NewCond(&store.mutex)
+	for runner := range roleCount {
+		store.workAvailable[runner] = sync.NewCond(&store.mutex)
+	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bcr_headers_verified", Help: "Consecutive heights in the header table, from the source's first.",
 	}, func() float64 { return float64(store.GetHeaderCount()) })
@@ -110,10 +115,10 @@ func (s *Store) SetCheckpoint(checkpoint ledger.Checkpoint, lastGoodHeights []ui
 	}
 	if previous != nil && len(previous.lastGoodHeights) != len(lastGoodHeights) {
 		for i := range s.chunks {
-			s.chunks[i].verifiedCount = 0
+			s.chunks[i].verifiedCount, s.chunks[i].isDeferred = 0, false
 		}
 	}
-	s.workAvailable.Signal()
+	s.wakeWorker()
 	s.reportProgress()
 }
 
@@ -151,12 +156,16 @@ func (s *Store) GetViewWithHeight(height uint64) (*View, error) {
 	return view, err
 }
 
-// GetHeaderCount returns the number of consecutive heights, from the source's first, that were verified since Open.
+// GetHeaderCount returns the number of consecutive heights, from the source's first, that were verified since Open. A deferred
+// chunk counts until a lookup or the scanner finds it damaged.
 func (s *Store) GetHeaderCount() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	count := uint64(0)
 	for _, chunk := range s.chunks {
+		if chunk.isDeferred {
+			chunk.verifiedCount = chunkHeaderCount
+		}
 		count += chunk.verifiedCount
 		if chunk.verifiedCount < chunkHeaderCount {
 			break

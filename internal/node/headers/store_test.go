@@ -77,9 +77,13 @@ func startStore(t *testing.T, directory string, endpoint *transport.Transport, s
 	for _, source := range sources {
 		config.Sources = append(config.Sources, source)
 	}
+	return runStore(t, config, sources[0].getCheckpoint())
+}
+
+func runStore(t *testing.T, config Config, checkpoint ledger.Checkpoint) (store *Store, stop func()) {
 	store, err := Open(config)
 	require.NoError(t, err)
-	store.SetCheckpoint(sources[0].getCheckpoint(), nil)
+	store.SetCheckpoint(checkpoint, nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { store.Run(ctx) })
@@ -156,6 +160,49 @@ func TestRestartNeedsNoSource(t *testing.T) {
 	source.isDown.Store(true)
 	store, _ = startStore(t, directory, endpoint, source)
 	requireChain(t, store, source.chain)
+}
+
+func TestScanOfStoredChunksWaitsForTheLog(t *testing.T) {
+	const headerCount = 3*chunkHeaderCount + 1
+	source := newSource(headerCount, 0, common.Address{})
+	store, stop := startStore(t, t.TempDir(), transporttest.NewCluster(t, 1)[0], source)
+	waitUntil := func(condition func() bool) { require.Eventually(t, condition, testTimeout, time.Millisecond) }
+	waitUntil(func() bool { return store.GetHeaderCount() == headerCount })
+	for chunkIndex := range uint64(3) {
+		require.NoError(t, store.table.writeEntries(chunkIndex*chunkHeaderCount+1000, make([]byte, entryBytes)))
+	}
+	stop()
+
+	config, hasCaughtUp := store.config, make(chan struct{})
+	config.WaitForLog = func(ctx context.Context) error {
+		select {
+		case <-hasCaughtUp:
+		case <-ctx.Done():
+		}
+		return nil
+	}
+	source.requestCount.Store(0)
+	store, _ = runStore(t, config, source.getCheckpoint())
+	countRepairedChunks := func() (count int) {
+		for chunkIndex := range uint64(3) {
+			if store.view.Load().hasEntry(firstHeight + chunkIndex*chunkHeaderCount + 1000) {
+				count++
+			}
+		}
+		return count
+	}
+	waitUntil(func() bool { return store.GetHeaderCount() == headerCount && countRepairedChunks() == 1 })
+	require.EqualValues(t, 1, source.requestCount.Load(), "the scanner waits after its first chunk")
+
+	// A lookup finds and repairs damage without the scanner.
+	for chunkIndex := uint64(0); countRepairedChunks() < 2; chunkIndex++ {
+		waitUntil(func() bool {
+			_, err := store.GetViewWithHeight(firstHeight + chunkIndex*chunkHeaderCount + 1000)
+			return err == nil
+		})
+	}
+	close(hasCaughtUp)
+	waitUntil(func() bool { return store.GetHeaderCount() == headerCount && countRepairedChunks() == 3 })
 }
 
 func TestUnfreezeDiscardsHeightsAfterLastGoodHeight(t *testing.T) {

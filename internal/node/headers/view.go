@@ -97,6 +97,21 @@ func (v *View) countValidEntries(fromHeight uint64, entries []byte) uint64 {
 	return count
 }
 
+// findInvalidHeight returns the first of heights that has no valid entry, or else the height after them.
+func (v *View) findInvalidHeight(heights heightRange) uint64 {
+	const entriesPerRead = 512
+	var buffer [entriesPerRead * entryBytes]byte
+	for height := heights.From; ; {
+		count := min(heights.Through+1-height, entriesPerRead)
+		entries := buffer[:count*entryBytes]
+		v.store.table.readEntries(height-v.store.config.Source.FirstHeight, entries)
+		validCount := v.countValidEntries(height, entries)
+		if height += validCount; validCount < entriesPerRead {
+			return height
+		}
+	}
+}
+
 // readValidEntries returns the valid prefix of a range of the table.
 func (v *View) readValidEntries(heights heightRange) []byte {
 	entries := make([]byte, heights.countHeights()*entryBytes)
