@@ -49,8 +49,6 @@ type Config struct {
 	FS      vfs.FS
 	Dial    transport.DialFunc
 	Logger  *slog.Logger
-	// BeforeArchiveRequest is archive.Client.BeforeRequest.
-	BeforeArchiveRequest func()
 }
 
 // Network opens a replica's two listeners, and the connections with which it probes itself. The default is TCP.

@@ -18,6 +18,7 @@ import (
 	"github.com/wuyan-lending/bcr/internal/node"
 	"github.com/wuyan-lending/bcr/internal/node/provision"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/testkit/archivetest"
 	"github.com/wuyan-lending/bcr/internal/testkit/harness/load"
 	"github.com/wuyan-lending/bcr/ledger"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -117,18 +118,19 @@ func TestHungArchiveDelaysNoRefutationEvidenceOrVerdict(t *testing.T) {
 	var isHung atomic.Bool
 	var hungCount atomic.Int64
 	var released chan struct{}
-	config := node.Config{BeforeArchiveRequest: func() {
-		if isHung.Load() {
-			hungCount.Add(1)
-			<-released
-		}
-	}}
-	runOnInjectedTime(t, config, func(t *testing.T, c *memoryCluster) {
+	runOnInjectedTime(t, node.Config{}, func(t *testing.T, c *memoryCluster) {
+		directory := t.TempDir()
+		archivetest.InterceptRequests(t, directory, func() {
+			if isHung.Load() {
+				hungCount.Add(1)
+				<-released
+			}
+		})
 		ctx, replica, lastPosition := t.Context(), c.newDirectClient(0), ledger.Position{Height: externalHistory.eventCount}
 		large, incomplete := c.draftClaim(largestHistory), c.draftClaim(externalHistory, lastPosition)
 		large.WindowMs, incomplete.WindowMs = minWindowMs, minWindowMs
 		largeID, evictedID := c.sealClaim(large).GetClaimId(), c.sealClaim(incomplete).GetClaimId()
-		c.evictPositions(t.TempDir())
+		c.evictPositions(directory)
 		released = make(chan struct{})
 		isHung.Store(true)
 		endHang := sync.OnceFunc(func() { close(released) })

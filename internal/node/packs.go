@@ -21,7 +21,7 @@ func (n *node) openPacks() error {
 		return fmt.Errorf("open the pack store: %w", err)
 	}
 	registryID := n.identity.Genesis.RegistryID
-	n.archive = &archive.Client{RegistryID: registryID, BeforeRequest: n.config.BeforeArchiveRequest}
+	n.archive = &archive.Client{RegistryID: registryID}
 	n.packs = packs.NewService(packs.Config{
 		Store: store, State: packcore.RegistryState{Store: n.state, RegistryID: registryID}, Host: packHost{n}, Transport: n.transport, Archive: n.archive,
 		CacheBytes: n.config.PackCacheBytes, Logger: n.config.Logger, Metrics: n.metrics,

@@ -21,8 +21,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"gocloud.dev/blob"
-	"gocloud.dev/blob/fileblob"
-	_ "gocloud.dev/blob/s3blob" // It registers the scheme s3.
+	_ "gocloud.dev/blob/fileblob" // It registers the scheme file.
+	_ "gocloud.dev/blob/s3blob"   // It registers the scheme s3.
 	"gocloud.dev/gcerrors"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -73,8 +73,6 @@ type Bucket struct {
 	directory string
 	// checksMount is set for a directory whose marker was read. An unmounted file system leaves an empty directory, which takes writes.
 	checksMount bool
-	// beforeRequest is Client.BeforeRequest.
-	beforeRequest func()
 	// putLatency is a time.Duration. Concurrent updates may lose one.
 	putLatency atomic.Int64
 }
@@ -86,17 +84,16 @@ func Open(ctx context.Context, urlText string, registryID common.Hash) (*Bucket,
 		return nil, err
 	}
 	return runUntilDone(ctx, func() (_ *Bucket, err error) {
-		bucket, prefix := &Bucket{urlText: urlText, beforeRequest: func() {}}, fmt.Sprintf("%x", registryID[:])
+		bucket, prefix := &Bucket{urlText: urlText}, fmt.Sprintf("%x", registryID[:])
 		if location.Scheme == "file" {
 			bucket.directory = filepath.Join(location.Path, prefix)
-			bucket.objects, err = fileblob.OpenBucket(location.Path, &fileblob.Options{NoTempDir: true, Metadata: fileblob.MetadataDontWrite})
+			location.RawQuery = "no_tmp_dir=true&metadata=skip"
 		} else {
 			prefix, location.Path = strings.TrimPrefix(path.Join(location.Path, prefix), "/"), ""
 			// The callers verify what they read. The SDK cannot verify a range, and would log that for each.
 			location.RawQuery += "&response_checksum_validation=when_required"
-			bucket.objects, err = blob.OpenBucket(context.WithoutCancel(ctx), location.String())
 		}
-		if err != nil {
+		if bucket.objects, err = blob.OpenBucket(context.WithoutCancel(ctx), location.String()); err != nil {
 			return nil, fmt.Errorf("open the archive: %w", err)
 		}
 		bucket.objects = blob.PrefixedBucket(bucket.objects, prefix+"/")
@@ -113,7 +110,6 @@ func (b *Bucket) Initialize(ctx context.Context) error {
 func (b *Bucket) Put(ctx context.Context, key string, content []byte) error {
 	startTime := time.Now()
 	_, err := runUntilDone(ctx, func() (any, error) {
-		b.beforeRequest()
 		var file *os.File
 		writeCtx, abort := context.WithCancel(ctx)
 		defer abort()
@@ -170,7 +166,6 @@ func (b *Bucket) checkMount(ctx context.Context, keys ...string) error {
 // Get returns size bytes of an object from offset on, or fewer at its end. The caller verifies them.
 func (b *Bucket) Get(ctx context.Context, key string, offset, size int64) ([]byte, error) {
 	content, err := runUntilDone(ctx, func() ([]byte, error) {
-		b.beforeRequest()
 		reader, err := b.objects.NewRangeReader(ctx, key, offset, size, nil)
 		if err != nil {
 			return nil, err
@@ -247,8 +242,6 @@ func runUntilDone[T any](ctx context.Context, operation func() (T, error)) (valu
 // Client keeps the bucket of a registry's current archive open. It is safe for concurrent use.
 type Client struct {
 	RegistryID common.Hash
-	// BeforeRequest, unless it is nil, precedes each read and write. On injected time, only this can block as a hung file system does.
-	BeforeRequest func()
 
 	current atomic.Pointer[Bucket]
 }
@@ -266,9 +259,7 @@ func (c *Client) GetBucket(ctx context.Context, urlText string) (*Bucket, error)
 		if bucket, err = Open(ctx, urlText, c.RegistryID); err != nil {
 			return nil, err
 		}
-		if bucket.checksMount = bucket.directory != ""; c.BeforeRequest != nil {
-			bucket.beforeRequest = c.BeforeRequest
-		}
+		bucket.checksMount = bucket.directory != ""
 	}
 	if _, err := bucket.Get(ctx, MarkerKey, 0, 1); err != nil {
 		return nil, fmt.Errorf("this host does not reach the archive that bcr cluster set-archive initialized: %w", err)

@@ -210,7 +210,8 @@ func TestRestoreOverlapsTheRequestsForSmallObjects(t *testing.T) {
 		const objectCount, latency = 600, 50 * time.Millisecond
 		a, keys := newArchive(t), slices.Repeat([]string{"small"}, objectCount)
 		require.NoError(t, errors.Join(a.store.bucket.Initialize(t.Context()), a.store.putObject(t.Context(), keys[0], make([]byte, 400))))
-		bucket, err := (&archive.Client{BeforeRequest: func() { time.Sleep(latency) }}).GetBucket(t.Context(), "file://"+a.directory)
+		archivetest.InterceptRequests(t, a.directory, func() { time.Sleep(latency) })
+		bucket, err := new(archive.Client).GetBucket(t.Context(), "file://"+a.directory)
 		require.NoError(t, err)
 		source, startTime := Source{store: epochStore{bucket, a.store.epoch, a.store.codec}}, time.Now()
 		require.NoError(t, source.downloadObjects(t.Context(), keys, func(int, []byte) error { return nil }))

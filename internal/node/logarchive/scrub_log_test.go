@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wuyan-lending/bcr/internal/node/archive"
+	"github.com/wuyan-lending/bcr/internal/testkit/archivetest"
 )
 
 // newScrubbedArchive has a checkpoint and three log objects in two groups.
@@ -80,11 +81,12 @@ func TestScrubOfTheLogResumesAndThenWaitsForItsInterval(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	remainingCount := 4 // The marker, the manifest, the part and the first log object
-	bucket, err := (&archive.Client{BeforeRequest: func() {
+	archivetest.InterceptRequests(t, a.directory, func() {
 		if remainingCount--; remainingCount == -1 {
 			cancel()
 		}
-	}}).GetBucket(ctx, "file://"+a.directory)
+	})
+	bucket, err := new(archive.Client).GetBucket(ctx, "file://"+a.directory)
 	require.NoError(t, err)
 	intactBucket := a.store.bucket
 	a.store.bucket = bucket
