@@ -13,7 +13,16 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
-import { CombinedClient, parseChains, parseRequirements, VerdictKind } from "@wuyan-lending/bcr";
+import { create, toBinary } from "@bufbuild/protobuf";
+import {
+  BatchGetVerdictsRequestSchema,
+  CombinedClient,
+  GetVerdictRequestSchema,
+  parseChains,
+  parseRequirements,
+  VerdictKind,
+} from "@wuyan-lending/bcr";
+import { getAddress } from "viem";
 import { Cluster, oftenLiquidatedWallet, onceLiquidatedWallet, repositoryDirectory, twiceLiquidatedWallet } from "./cluster.js";
 
 const { CHAINS = "ethereum,base,optimism,arbitrum", WALLET_COUNT = 200_000, BOOK_REPEAT_COUNT = 3, CASES = "" } = process.env;
@@ -101,6 +110,15 @@ async function postJson({ replicaUrls }, method, request) {
   checkKinds(outlineIndexes?.map((index) => outlines[index]) ?? [verdict], "VERDICT_KIND_CLEAN", "VERDICT_KIND_EVENTS_FOUND");
 }
 
+/** Sends body to each of chains and decodes nothing, which is the least that a client on top of fetch can do. */
+function fetchEncoded(chains, method, body) {
+  const options = { method: "POST", headers: { "Content-Type": "application/proto" }, body };
+  const readResponse = async (response) => (response.ok ? response.arrayBuffer() : assert.fail(await response.text()));
+  return Promise.all(
+    chains.map(({ replicaUrls }) => fetch(`${replicaUrls[0]}/bcr.v1.RegistryService/${method}`, options).then(readResponse)),
+  );
+}
+
 /** The batches go to each of chains in turn. */
 async function postBatches(chains, method, request) {
   let offset = 0;
@@ -164,6 +182,10 @@ async function compareWallet(roundTripMs, repeatCount) {
   await compareTimes(`TypeScript, ${label}`, chains, repeatCount, async (chain, index) =>
     checkKinds([await (chain ? singles[index] : combined).getVerdict(wallet)]),
   );
+  const body = toBinary(GetVerdictRequestSchema, create(GetVerdictRequestSchema, { wallet, policy }));
+  await compareTimes(`fetch alone, ${label}`, chains, repeatCount, (chain) =>
+    fetchEncoded(chain ? [chain] : chains, "GetVerdict", body),
+  );
 }
 
 /** The chains take equally long for a book, so only the first is read alone. Both sides get the same fields, except with --chain. */
@@ -184,6 +206,19 @@ async function compareBook() {
   await compareReads("Go, book with coverage", (chain) => readInGo("verdicts", chain));
   const [combined, first] = [requirements, requirements.slice(0, 1)].map((required) => new CombinedClient(chains, required));
   await compareReads("TypeScript, book", async (chain) => checkKinds(await (chain ? first : combined).getOutlines(wallets)));
+  const checksummed = wallets.slice(0, 20_000).map((address) => getAddress(address));
+  const checksummedBook = wallets.map((_, index) => checksummed[index % checksummed.length]);
+  await compareReads("TypeScript, checksummed book", async (chain) =>
+    checkKinds(await (chain ? first : combined).getOutlines(checksummedBook)),
+  );
+  const request = { packedWallets: addresses.subarray(0, 20 * 10_000), policy, outline: true };
+  const body = toBinary(BatchGetVerdictsRequestSchema, create(BatchGetVerdictsRequestSchema, request));
+  const sendQuarter = async (targets) => {
+    for (let count = 0; count < wallets.length / 4; count += 10_000) await fetchEncoded(targets, "BatchGetVerdicts", body);
+  };
+  await compareReads("fetch alone, book", (chain) =>
+    Promise.all(Array.from({ length: 4 }, () => sendQuarter(chain ? [chain] : chains))),
+  );
 }
 
 try {
