@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/cmd/internal/display"
@@ -20,6 +21,9 @@ import (
 const Invalid = bcrv1.VerdictKind_VERDICT_KIND_UNSPECIFIED
 
 var unclaimedReason = display.FormatVerdictReason(bcrv1.VerdictReason_VERDICT_REASON_HISTORY_UNCLAIMED)
+
+// batchBuffers hold the encoded rows of a batch, which take megabytes with several chains.
+var batchBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Summary counts the rows of each kind.
 type Summary map[bcrv1.VerdictKind]int
@@ -64,9 +68,13 @@ type Underwriter struct {
 func (u Underwriter) WriteVerdicts(ctx context.Context, entries []Entry, output io.Writer) (Summary, error) {
 	if !u.IsGrouped {
 		return u.processBatches(ctx, entries, func(results []result, batchIndex int) (func() error, error) {
-			var encoded bytes.Buffer
-			err := u.encodeResults(&encoded, slices.Values(results), batchIndex == 0)
-			return func() error { _, err := encoded.WriteTo(output); return err }, err
+			encoded := batchBuffers.Get().(*bytes.Buffer)
+			encoded.Reset()
+			return func() error {
+				defer batchBuffers.Put(encoded)
+				_, err := encoded.WriteTo(output)
+				return err
+			}, u.encodeResults(encoded, slices.Values(results), batchIndex == 0)
 		})
 	}
 	indexes, groupCount, err := assignGroups(entries, u.KeptColumns[0])
