@@ -74,7 +74,7 @@ func (c *Combined) GetOutlines(ctx context.Context, wallets []string) (outlines 
 	results, err := c.readValidParts(ctx, len(wallets), func(ctx context.Context, chainIndex int, lenderPolicy *bcrv1.Policy) (partResponse, error) {
 		request := &bcrv1.BatchGetVerdictsRequest{PackedWallets: packed, Policy: lenderPolicy, Outline: true}
 		response, err := c.readers[chainIndex].connection.client.BatchGetVerdicts(ctx, request)
-		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: response.GetOutlines(), outlineIndexes: response.GetOutlineIndexes()}, err
+		return partResponse{commitIndex: response.GetCommitIndex(), verdicts: response.GetOutlines(), outlineIndexes: listOutlineIndexes(response)}, err
 	}, 0)
 	if err != nil {
 		return nil, nil, err

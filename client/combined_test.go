@@ -95,7 +95,7 @@ func (c *fakeChain) BatchGetVerdicts(ctx context.Context, request *bcrv1.BatchGe
 		response.Outlines = append(response.Outlines, &bcrv1.Verdict{Kind: state.kind, ChainId: state.chainID, SweptTimestamp: uint64(index)})
 	}
 	for wallet := range slices.Chunk(request.GetPackedWallets(), common.AddressLength) {
-		response.OutlineIndexes = append(response.OutlineIndexes, uint32(int(wallet[0])%state.outlineCount))
+		response.PackedOutlineIndexes = append(response.PackedOutlineIndexes, byte(int(wallet[0])%state.outlineCount), 0)
 	}
 	time.Sleep(state.latency)
 	return response, err

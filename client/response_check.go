@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -96,12 +97,26 @@ func checkWalletBatch[Answer interface{ GetWallet() string }](field string, wall
 }
 
 func checkOutlines(walletCount int, response *bcrv1.BatchGetVerdictsResponse) error {
-	for _, index := range response.GetOutlineIndexes() {
+	indexes := listOutlineIndexes(response)
+	for _, index := range indexes {
 		if int(index) >= len(response.GetOutlines()) {
 			return fmt.Errorf("the response has the outline index %d, but %d outlines", index, len(response.GetOutlines()))
 		}
 	}
-	return checkBatchSize("outline_indexes", len(response.GetOutlineIndexes()), walletCount)
+	return checkBatchSize("outline_indexes", len(indexes), walletCount)
+}
+
+// listOutlineIndexes returns the indexes of response from either of their fields.
+func listOutlineIndexes(response *bcrv1.BatchGetVerdictsResponse) []uint32 {
+	packed := response.GetPackedOutlineIndexes()
+	if len(packed) == 0 {
+		return response.GetOutlineIndexes()
+	}
+	indexes := make([]uint32, len(packed)/2)
+	for i := range indexes {
+		indexes[i] = uint32(binary.LittleEndian.Uint16(packed[2*i:]))
+	}
+	return indexes
 }
 
 func checkBatchSize(field string, count, expectedCount int) error {

@@ -20,7 +20,7 @@ import {
   waitUntilCovered,
 } from "@wuyan-lending/bcr";
 import { borrow, deployLoan, startEvm } from "bcr-contracts";
-import { parseEther } from "viem";
+import { getAddress, keccak256, parseEther, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { clickButton, installWallet, servePage, submitClaim } from "./borrower-page.js";
 import { phoneViewport, startBrowser } from "./browser.js";
@@ -100,6 +100,15 @@ test("verdicts and outlines of a book name the chain of an event", async () => {
       ["CLEAN ", "EVENTS_FOUND ethereum", "CLEAN "],
     );
   }
+});
+
+test("replicas verify the checksums of a book of outlines, also in its largest batches", async () => {
+  const checksummed = Array.from({ length: 100 }, (_, index) => getAddress(keccak256(toHex(index)).slice(0, 42)));
+  const wallets = [...checksummed, onceLiquidatedWallet];
+  const outlines = await client.getOutlines(Array.from({ length: 500_000 }, (_, index) => wallets[index % 101]));
+  assert.ok(outlines.every(({ kind }, index) => kind === (index % 101 === 100 ? VerdictKind.EVENTS_FOUND : VerdictKind.CLEAN)));
+  const mistyped = checksummed[0].replace(/[a-f]/, (letter) => letter.toUpperCase());
+  await assert.rejects(client.getOutlines([...wallets, mistyped]), /invalid EIP-55 checksum/);
 });
 
 test("one certificate verifies in TypeScript, the CLI and the contract, and not with only the clean chain's part", async () => {

@@ -27,13 +27,14 @@ export async function readInBatches<Result>(
   maxBatchSize = verdictBatchSize,
 ): Promise<Result[]> {
   const [results, inFlight] = [new Array<Result>(wallets.length), new Set<Promise<void>>()];
+  const maxScale = Math.max(maxBatchesInFlight + 1, maxBatchSize / verdictBatchSize);
   let scale = 1;
   for (let offset = 0; offset < wallets.length;) {
     const [firstIndex, startTime] = [offset, performance.now()];
     offset += Math.min(scale * verdictBatchSize, maxBatchSize);
     const reading = readInHalves(wallets.slice(firstIndex, offset), readBatch).then((batchResults) => {
       for (let index = 0; index < batchResults.length; index++) results[firstIndex + index] = batchResults[index];
-      scale = performance.now() - startTime < quickBatchMs ? Math.min(scale + 1, maxBatchesInFlight + 1) : Math.ceil(scale / 2);
+      scale = performance.now() - startTime < quickBatchMs ? Math.min(scale + 1, maxScale) : Math.ceil(scale / 2);
       inFlight.delete(reading);
     });
     inFlight.add(reading);

@@ -18,14 +18,15 @@ import { RegistryService } from "./generated/bcr/v1/registry_pb.js";
 import { type CombinedSummary, type Summary, SummaryPartSchema } from "./generated/bcr/v1/summary_pb.js";
 import { type CombinedVerdict, type Verdict, VerdictKind, type VerdictPart } from "./generated/bcr/v1/verdict_pb.js";
 import { type Chain, findChain } from "./genesis.js";
-import { packWallets, refineClasses } from "./outlines.js";
+import { listOutlineIndexes, packWallets, refineClasses } from "./outlines.js";
 import { applyLocalClock, compactPolicy } from "./policy.js";
 import { checkVerdictBatch } from "./response-check.js";
 import { combineSummaryParts } from "./summary.js";
 
 /** Bounds the reads of a chain for one combined verdict. */
 const maxReadRounds = 3;
-const maxBatchWalletCount = 10_000;
+/** A replica's limit for the outlines of packed wallets. */
+const maxOutlineBatchSize = 32_000;
 
 /** Parses the output of `bcr policy requirements`. */
 export function parseRequirements(json: JsonValue): RequiredChain[] {
@@ -48,7 +49,7 @@ interface PartResponse {
   verdicts: Verdict[];
   summaries?: Summary[];
   /** If set, it has the index of each wallet in verdicts. */
-  outlineIndexes?: number[];
+  outlineIndexes?: ArrayLike<number>;
   certificate?: Certificate;
 }
 
@@ -117,7 +118,7 @@ export class CombinedClient {
       for (const { response } of results) refineClasses(classes, response?.outlineIndexes ?? []);
       return batch.map((_, index) => (outlines[classes[index]] ??= this.#combineResults(results, "", index)));
     };
-    return readInBatches(wallets, readOutlines, maxBatchWalletCount);
+    return readInBatches(wallets, readOutlines, maxOutlineBatchSize);
   }
 
   /** outages has, by chain, the retryable failure of an earlier batch of the book. It records those of this batch. */
@@ -127,8 +128,10 @@ export class CombinedClient {
     const results = await this.#readValidParts(batch, options, async ({ registry, policy }, chainIndex) => {
       if (outages[chainIndex]) throw outages[chainIndex];
       const response = await registry.batchGetVerdicts({ ...walletFields, policy: applyLocalClock(policy), outline }, options);
-      const { commitIndex, verdicts, outlines, outlineIndexes } = response;
-      return outline ? { commitIndex, verdicts: outlines, outlineIndexes } : { commitIndex, verdicts };
+      const { commitIndex, verdicts, outlines } = response;
+      return outline
+        ? { commitIndex, verdicts: outlines, outlineIndexes: listOutlineIndexes(response) }
+        : { commitIndex, verdicts };
     });
     for (const [chainIndex, { failure }] of results.entries()) {
       if (failure instanceof RegistryError && failure.retryable) outages[chainIndex] = failure;

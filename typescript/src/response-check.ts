@@ -8,6 +8,7 @@ import {
 } from "./generated/bcr/v1/certificate_pb.js";
 import {
   type BatchGetVerdictsRequest,
+  type BatchGetVerdictsResponse,
   BatchGetVerdictsResponseSchema,
   GetBlockTimesResponseSchema,
   GetClaimResponseSchema,
@@ -19,7 +20,7 @@ import {
   ListVerdictClaimsResponseSchema,
   PlanClaimsResponseSchema,
 } from "./generated/bcr/v1/registry_pb.js";
-import { addressLength } from "./outlines.js";
+import { addressLength, listOutlineIndexes } from "./outlines.js";
 
 /** Throws if the message response is incomplete, or does not match the message request. */
 export function checkResponse(request: object, response: unknown): void {
@@ -30,8 +31,7 @@ export function checkResponse(request: object, response: unknown): void {
     outline,
   } = request as Partial<BatchGetVerdictsRequest> & { heights?: bigint[] };
   if (isMessage(response, BatchGetVerdictsResponseSchema) && outline) {
-    checkBatchSize("outlineIndexes", response.outlineIndexes.length, wallets.length + packedWallets.length / addressLength);
-    for (const index of response.outlineIndexes) checkPresence("outline", response.outlines[index]);
+    checkOutlines(wallets.length + packedWallets.length / addressLength, response);
   } else if (isMessage(response, BatchGetVerdictsResponseSchema)) {
     checkVerdictBatch(wallets, response.verdicts);
   } else if (isMessage(response, CertifyBookResponseSchema)) {
@@ -73,6 +73,14 @@ export function checkVerdictBatch(wallets: string[], answers: { wallet: string }
     if (wallet.toLowerCase() !== wallets[index].toLowerCase()) {
       throw new Error(`${field}[${index}] of the response has the wallet "${wallet}", expected ${wallets[index]}`);
     }
+  }
+}
+
+function checkOutlines(walletCount: number, response: BatchGetVerdictsResponse): void {
+  const [indexes, outlineCount] = [listOutlineIndexes(response), response.outlines.length];
+  checkBatchSize("outlineIndexes", indexes.length, walletCount);
+  for (let index = 0; index < walletCount; index++) {
+    if (indexes[index] >= outlineCount) throw new Error("the response has no outline");
   }
 }
 

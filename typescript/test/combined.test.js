@@ -124,24 +124,21 @@ test("a book waits for a silent chain only once", async (context) => {
   assert.ok(performance.now() < 30_000);
 });
 
-/** A registry that gives a wallet the outline of its last byte modulo outlineCount, and repeats that index as the swept timestamp. */
-function createOutlineRegistry(chainId, outlineCount, maxWalletCount = 10_000) {
+/** A registry that gives a wallet the outline of its last two bytes modulo outlineCount, and repeats that index as the swept timestamp. */
+function createOutlineRegistry(chainId, outlineCount, maxWalletCount = 32_000) {
   return ({ body }) => {
-    const { wallets, packedWallets } = fromBinary(BatchGetVerdictsRequestSchema, body);
-    const lastBytes = [
-      ...wallets.map((text) => Number(`0x${text.slice(-2)}`)),
-      ...packedWallets.filter((_, index) => index % 20 === 19),
-    ];
-    if (lastBytes.length > maxWalletCount) return sendLimitError();
+    const packedWallets = Buffer.from(fromBinary(BatchGetVerdictsRequestSchema, body).packedWallets);
+    const packedOutlineIndexes = Buffer.alloc(packedWallets.length / 10);
+    for (let index = 0; index < packedWallets.length / 20; index++) {
+      packedOutlineIndexes.writeUInt16LE(packedWallets.readUInt16BE(20 * index + 18) % outlineCount, 2 * index);
+    }
+    if (packedWallets.length / 20 > maxWalletCount) return sendLimitError();
     const outlines = Array.from({ length: outlineCount }, (_, index) => ({
       chainId,
       kind: CLEAN,
       sweptTimestamp: BigInt(index),
     }));
-    return sendMessage(BatchGetVerdictsResponseSchema, {
-      outlines,
-      outlineIndexes: lastBytes.map((byte) => byte % outlineCount),
-    });
+    return sendMessage(BatchGetVerdictsResponseSchema, { outlines, packedOutlineIndexes });
   };
 }
 
@@ -152,22 +149,22 @@ function sendLimitError() {
 }
 
 for (const [name, maxWalletCount] of [
-  ["", 10_000],
+  ["", 32_000],
   [", also if one chain needs smaller batches", 700],
 ]) {
   test(`each wallet of a book gets its own outline of every chain${name}`, async (context) => {
     const numbers = Array.from({ length: 30_000 }, (_, index) => index >> 1);
     const wallets = numbers.map((number) => `0x${number.toString(16).padStart(40, "f")}`);
-    const registries = { ethereum: createOutlineRegistry(1n, 4), base: createOutlineRegistry(8453n, 6, maxWalletCount) };
+    const registries = { ethereum: createOutlineRegistry(1n, 4), base: createOutlineRegistry(8453n, 258, maxWalletCount) };
     const outlines = await createClient(context, registries).getOutlines(wallets);
     assert.deepEqual(
       outlines.map(({ parts }) => parts.map(({ verdict }) => verdict.sweptTimestamp).join()),
-      wallets.map((text) => [4, 6].map((count) => Number(`0x${text.slice(-2)}`) % count).join()),
+      wallets.map((text) => [4, 258].map((count) => Number(`0x${text.slice(-4)}`) % count).join()),
     );
   });
 }
 
-test("outlines send an address in mixed case as text, and refuse a malformed one", async (context) => {
+test("outlines send the checksum of an address in mixed case, and refuse a malformed address", async (context) => {
   const requests = [];
   const ethereum = (request) => {
     requests.push(fromBinary(BatchGetVerdictsRequestSchema, request.body));
@@ -175,15 +172,44 @@ test("outlines send an address in mixed case as text, and refuse a malformed one
   };
   const client = createClient(context, { ethereum, base: createOutlineRegistry(8453n, 1) });
   const digits = "0123456789abcdef".repeat(3).slice(0, 40);
-  const mixedCase = `0x${digits.replace("a", "A")}`;
+  const mixedCase = `0x${digits.replace("a", "A").replace("f", "F")}`;
   await client.getOutlines([`0x${digits}`, `0X${digits.toUpperCase()}`]);
-  await client.getOutlines([wallet, mixedCase]);
+  await client.getOutlines([...Array(300).fill(wallet), mixedCase]);
   assert.equal(Buffer.from(requests[0].packedWallets).toString("hex"), digits + digits);
-  assert.deepEqual([requests[1].wallets, requests[1].packedWallets.length], [[wallet, mixedCase], 0]);
-  for (const malformed of ["", digits, `${wallet}1`, `00${digits}`, ...[..."g İ"].map((last) => wallet.slice(0, -1) + last)]) {
-    await assert.rejects(client.getOutlines([wallet, malformed]), { reason: Reason.INVALID_ARGUMENT }, malformed);
+  assert.deepEqual(
+    requests.map(({ packedChecksums }) => Buffer.from(packedChecksums).toString("hex")),
+    ["", `${"00".repeat(5 * 300)}0021000000`],
+  );
+  for (const malformed of [
+    "",
+    digits,
+    `${wallet}1`,
+    `00${digits}`,
+    ...[..."g İ€\ud800"].map((last) => wallet.slice(0, -1) + last),
+  ]) {
+    for (const wallets of [
+      [malformed, wallet],
+      [...Array(511).fill(wallet), malformed],
+    ]) {
+      await assert.rejects(client.getOutlines(wallets), { reason: Reason.INVALID_ARGUMENT }, malformed);
+    }
   }
 });
+
+for (const [name, bytes] of [
+  ["are truncated", [0, 0, 0]],
+  ["exceed its outlines", [0, 0, 0, 1]],
+]) {
+  test(`a chain is unavailable if its packed outline indexes ${name}`, async (context) => {
+    const response = { outlines: [{ chainId: 8453n, kind: CLEAN }], packedOutlineIndexes: Uint8Array.from(bytes) };
+    const base = () => sendMessage(BatchGetVerdictsResponseSchema, response);
+    const outlines = await createClient(context, { ethereum: createOutlineRegistry(1n, 1), base }).getOutlines([wallet, wallet]);
+    assert.deepEqual(
+      outlines.map(({ kind, chain }) => [kind, chain]),
+      Array(2).fill([UNKNOWN, "base"]),
+    );
+  });
+}
 
 test("a required chain cannot be missing from the chains, or have another registry", () => {
   for (const required of [

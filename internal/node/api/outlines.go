@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/binary"
+
 	"google.golang.org/protobuf/proto"
 
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
@@ -26,4 +28,13 @@ func shareOutlines(outlines []*bcrv1.Verdict) (distinct []*bcrv1.Verdict, indexe
 		indexes, indexesByMessage[outline] = append(indexes, index), index
 	}
 	return distinct, indexes, nil
+}
+
+// packOutlineIndexes requires at most maxPackedOutlines indexes.
+func packOutlineIndexes(indexes []uint32) []byte {
+	packed := make([]byte, 0, 2*len(indexes))
+	for _, index := range indexes {
+		packed = binary.LittleEndian.AppendUint16(packed, uint16(index))
+	}
+	return packed
 }

@@ -3367,10 +3367,13 @@ type BatchGetVerdictsRequest struct {
 	Policy  *Policy  `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Return outlines instead of verdicts. Most wallets of a book share one, so the response is far smaller.
 	Outline bool `protobuf:"varint,4,opt,name=outline,proto3" json:"outline,omitempty"`
-	// In place of wallets, their addresses as 20 bytes each, which both sides handle faster.
+	// In place of wallets, their addresses as 20 bytes each, which both sides handle faster. With outline, at most 32,000.
 	PackedWallets []byte `protobuf:"bytes,5,opt,name=packed_wallets,json=packedWallets,proto3" json:"packed_wallets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty, or 5 bytes for each of packed_wallets: a bit for each hex digit, from the highest bit, that is set if the digit was an
+	// uppercase letter. Unless all 40 are 0, they must be the address's EIP-55 checksum.
+	PackedChecksums []byte `protobuf:"bytes,6,opt,name=packed_checksums,json=packedChecksums,proto3" json:"packed_checksums,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BatchGetVerdictsRequest) Reset() {
@@ -3438,6 +3441,13 @@ func (x *BatchGetVerdictsRequest) GetPackedWallets() []byte {
 	return nil
 }
 
+func (x *BatchGetVerdictsRequest) GetPackedChecksums() []byte {
+	if x != nil {
+		return x.PackedChecksums
+	}
+	return nil
+}
+
 type BatchGetVerdictsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CommitIndex uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
@@ -3446,8 +3456,10 @@ type BatchGetVerdictsResponse struct {
 	// The distinct verdicts without wallet, coverage and final_height, and for each wallet the index of its own.
 	Outlines       []*Verdict `protobuf:"bytes,3,rep,name=outlines,proto3" json:"outlines,omitempty"`
 	OutlineIndexes []uint32   `protobuf:"varint,4,rep,packed,name=outline_indexes,json=outlineIndexes,proto3" json:"outline_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of outline_indexes if the request has packed_wallets: 2 bytes for each, little-endian.
+	PackedOutlineIndexes []byte `protobuf:"bytes,5,opt,name=packed_outline_indexes,json=packedOutlineIndexes,proto3" json:"packed_outline_indexes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BatchGetVerdictsResponse) Reset() {
@@ -3504,6 +3516,13 @@ func (x *BatchGetVerdictsResponse) GetOutlines() []*Verdict {
 func (x *BatchGetVerdictsResponse) GetOutlineIndexes() []uint32 {
 	if x != nil {
 		return x.OutlineIndexes
+	}
+	return nil
+}
+
+func (x *BatchGetVerdictsResponse) GetPackedOutlineIndexes() []byte {
+	if x != nil {
+		return x.PackedOutlineIndexes
 	}
 	return nil
 }
@@ -5802,18 +5821,20 @@ const file_bcr_v1_registry_proto_rawDesc = "" +
 	"\x13omit_full_gap_terms\x18\x04 \x01(\bR\x10omitFullGapTerms\"b\n" +
 	"\x12GetVerdictResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12)\n" +
-	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\xd3\x01\n" +
+	"\averdict\x18\x02 \x01(\v2\x0f.bcr.v1.VerdictR\averdict\"\xfe\x01\n" +
 	"\x17BatchGetVerdictsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x18\n" +
 	"\awallets\x18\x02 \x03(\tR\awallets\x12&\n" +
 	"\x06policy\x18\x03 \x01(\v2\x0e.bcr.v1.PolicyR\x06policy\x12\x18\n" +
 	"\aoutline\x18\x04 \x01(\bR\aoutline\x12%\n" +
-	"\x0epacked_wallets\x18\x05 \x01(\fR\rpackedWallets\"\xc0\x01\n" +
+	"\x0epacked_wallets\x18\x05 \x01(\fR\rpackedWallets\x12)\n" +
+	"\x10packed_checksums\x18\x06 \x01(\fR\x0fpackedChecksums\"\xf6\x01\n" +
 	"\x18BatchGetVerdictsResponse\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12+\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x0f.bcr.v1.VerdictR\bverdicts\x12+\n" +
 	"\boutlines\x18\x03 \x03(\v2\x0f.bcr.v1.VerdictR\boutlines\x12'\n" +
-	"\x0foutline_indexes\x18\x04 \x03(\rR\x0eoutlineIndexes\"\xc6\x01\n" +
+	"\x0foutline_indexes\x18\x04 \x03(\rR\x0eoutlineIndexes\x124\n" +
+	"\x16packed_outline_indexes\x18\x05 \x01(\fR\x14packedOutlineIndexes\"\xc6\x01\n" +
 	"\x18ListVerdictClaimsRequest\x125\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x13.bcr.v1.ConsistencyR\vconsistency\x12\x16\n" +
 	"\x06wallet\x18\x02 \x01(\tR\x06wallet\x12&\n" +
