@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -21,7 +19,6 @@ import (
 	"github.com/wuyan-lending/bcr/internal/base/secret"
 	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 	"github.com/wuyan-lending/bcr/internal/urllist"
-	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
@@ -33,8 +30,6 @@ const (
 	maxSourceHedgeDelay = 5 * time.Second
 	// searchBlockCount stands for the blocks that a search reads, whose number the caller does not know.
 	searchBlockCount = 256
-	// A source that fails where another succeeds is asked last for a time that doubles with each such failure.
-	minDemotion, maxDemotion = time.Second, 16 * time.Second
 )
 
 var errNotForwarded = apierror.New(apierror.Overloaded, "not asked, because it would forward the call to an overloaded shard")
@@ -54,42 +49,6 @@ type Source struct {
 	guard             *urllist.Guard
 	membersInProgress *semaphore.Weighted
 	parts             *partProver
-}
-
-// sourceHealth is what a SourceSet remembers of one source.
-type sourceHealth struct {
-	demotion endpoint.Demotion
-	// mutex guards demotionDuration and succeededAt.
-	mutex            sync.Mutex
-	demotionDuration time.Duration
-	succeededAt      time.Time
-	// wrongAnswerAt is the time of the latest ReportWrongAnswer, or nil.
-	wrongAnswerAt atomic.Pointer[time.Time]
-	failureCount  atomic.Uint64
-}
-
-func (h *sourceHealth) demote(minDuration time.Duration) {
-	h.failureCount.Add(1)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	now := time.Now()
-	if h.demotion.GetRemaining(now) == 0 { // Concurrent calls that fail together count once.
-		h.demotionDuration *= 2
-	}
-	h.demotionDuration = min(max(h.demotionDuration, minDuration), maxDemotion)
-	h.demotion.Start(now, h.demotionDuration)
-}
-
-func (h *sourceHealth) recordSuccess() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.demotionDuration, h.succeededAt = 0, time.Now()
-}
-
-func (h *sourceHealth) hasSucceededWithin(duration time.Duration) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return time.Since(h.succeededAt) < duration
 }
 
 // ReportWrongAnswer makes the set ask s last, because an answer that CallSources returned has proven wrong. For
@@ -280,65 +239,4 @@ func joinFailures(sources []Source, failures []error) error {
 		}
 	}
 	return errors.Join(append(refusals, outages...)...)
-}
-
-func callMethod[Request, Response any](
-	ctx context.Context, set *SourceSet, blockCount uint64, method func(Source, context.Context, *Request) (*Response, error), request *Request,
-) (*Response, error) {
-	response, _, err := CallSources(ctx, set, blockCount, func(ctx context.Context, source Source) (*Response, error) { return method(source, ctx, request) })
-	return response, err
-}
-
-// GetSource implements SourceService.
-func (s *SourceSet) GetSource(ctx context.Context, request *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
-	return callMethod(ctx, s, 0, Source.GetSource, request)
-}
-
-// GetHeaders implements SourceService.
-func (s *SourceSet) GetHeaders(ctx context.Context, request *bcrv1.GetHeadersRequest) (*bcrv1.GetHeadersResponse, error) {
-	return callMethod(ctx, s, request.GetThroughHeight()-request.GetFromHeight(), Source.GetHeaders, request)
-}
-
-// GetBlocks implements SourceService.
-func (s *SourceSet) GetBlocks(ctx context.Context, request *bcrv1.GetBlocksRequest) (*bcrv1.GetBlocksResponse, error) {
-	return callMethod(ctx, s, request.GetThroughHeight()-request.GetFromHeight(), Source.GetBlocks, request)
-}
-
-// PrepareClaim implements SourceService.
-func (s *SourceSet) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
-	var subject *common.Address
-	if text := request.GetClaim().GetScope().GetSubject(); text != "" {
-		subject = new(common.HexToAddress(text)) // Any source refuses a malformed one.
-	}
-	response, _, err := s.prepareInParts(ctx, request, func(request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, Source, error) {
-		return CallSources(ctx, s.selectClaimSources(subject), searchBlockCount, func(ctx context.Context, source Source) (*bcrv1.PrepareClaimResponse, error) {
-			return source.PrepareClaim(ctx, request)
-		})
-	})
-	return response, err
-}
-
-// BatchPrepareClaims implements SourceService.
-func (s *SourceSet) BatchPrepareClaims(ctx context.Context, request *bcrv1.BatchPrepareClaimsRequest) (*bcrv1.BatchPrepareClaimsResponse, error) {
-	return callMethod(ctx, s, searchBlockCount, Source.BatchPrepareClaims, request)
-}
-
-// ProveEvents implements SourceService.
-func (s *SourceSet) ProveEvents(ctx context.Context, request *bcrv1.ProveEventsRequest) (*bcrv1.ProveEventsResponse, error) {
-	return callMethod(ctx, s, 1, Source.ProveEvents, request)
-}
-
-// BatchProveEvents implements SourceService.
-func (s *SourceSet) BatchProveEvents(ctx context.Context, request *bcrv1.BatchProveEventsRequest) (*bcrv1.BatchProveEventsResponse, error) {
-	return callMethod(ctx, s, uint64(len(request.GetRequests())), Source.BatchProveEvents, request)
-}
-
-// FindOmissions implements SourceService.
-func (s *SourceSet) FindOmissions(ctx context.Context, request *bcrv1.FindOmissionsRequest) (*bcrv1.FindOmissionsResponse, error) {
-	return callMethod(ctx, s, searchBlockCount, Source.FindOmissions, request)
-}
-
-// ConfirmHead implements SourceService.
-func (s *SourceSet) ConfirmHead(ctx context.Context, request *bcrv1.ConfirmHeadRequest) (*bcrv1.ConfirmHeadResponse, error) {
-	return callMethod(ctx, s, searchBlockCount, Source.ConfirmHead, request)
 }

@@ -49,7 +49,7 @@ func (d *Demotion) Start(now time.Time, duration time.Duration) {
 	d.endTime.Store(new(now.Add(duration)))
 }
 
-// Clear forgets the failure.
+// Clear removes the recorded failure.
 func (d *Demotion) Clear() { d.endTime.Store(nil) }
 
 // HasFailure reports whether Start was called after the last Clear.

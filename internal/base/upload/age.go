@@ -10,7 +10,7 @@ import (
 const (
 	// AgeHeader has the milliseconds since the first attempt of a request. An overloaded server starts the oldest of a host first.
 	AgeHeader = "Bcr-Age-Ms"
-	// MaxAge bounds the age that a server believes.
+	// MaxAge bounds the age that a server accepts.
 	MaxAge = 30 * time.Second
 	// A request that is younger than minAge has no AgeHeader.
 	minAge = 50 * time.Millisecond
