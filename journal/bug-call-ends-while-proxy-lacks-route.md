@@ -4,7 +4,7 @@
 
 **Symptom:** A Go call failed although its replica was only restarting. A write correctly had `OUTCOME_UNKNOWN`, in TypeScript too.
 
-**Cause:** A regression of this round: a call ends once each URL's latest attempt shows a misconfiguration, and 404 counted as one.
+**Cause:** A regression: a call ends once each URL's latest attempt shows a misconfiguration, and 404 counted as one.
 
 **Fix:** A 404 does not count if the same URL has answered with a 5xx status during the call, which shows that it had a route.
 

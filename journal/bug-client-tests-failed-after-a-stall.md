@@ -1,6 +1,6 @@
 # Tests of the client and the listener failed after a stall
 
-Found by a model that ran the tests under stress. None had failed in CI in this round, and none hid a defect of the product.
+Found by a model that ran the tests under stress. None had failed in recent CI runs, and none hid a defect of the product.
 
 Pauses of the whole process with `SIGSTOP` showed none of these failures. Most appeared in a build whose `net` package delays a random read or write, as a busy machine delays one goroutine.
 

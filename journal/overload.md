@@ -122,7 +122,7 @@ so without that bound they could delay refutations. In the simulation one commit
 ## Where a verdict waits
 
 **Problem.** At 82cd6bb5, on a quiet machine of 32 cores, three replicas of 2 cores had capacities of 10,549, 10,098 and 10,564 claims a second. Offered three times that for 15 s, they kept 95, 103 and 98% of it, and 98.5 to 99.3% of the clock,
-and recovered in 1.0 to 1.2 s. The verdict p99 was 385, 301 and 327 ms, against 250. After other work of this round, the generator could no longer even send that load: the replicas read its requests late instead of refusing them, and one recovery took 5.6 s.
+and recovered in 1.0 to 1.2 s. The verdict p99 was 385, 301 and 327 ms, against 250. After other changes, the generator could no longer even send that load: the replicas read its requests late instead of refusing them, and one recovery took 5.6 s.
 
 I timed each stage of a verdict in the replica (aa2668cb). Of a median of 86 ms there, 75 were the read barrier, and 69 of those its round trip to the leader, between processes on one machine. The evaluation with its worker took under 1 ms.
 So each of the round's messages waits in a run queue. I infer the reason from the runtime's design and from the variants below: a verification that releases its worker wakes the next one, which inherits its processor and its time slice, and a busy runtime polls the network only every 10 ms.

@@ -37,3 +37,18 @@ Endpoint selection was counted six times in Go. Reading them again gave:
 | The order of replicas, and that of sources | Kept apart. Replicas are equals, and one is avoided for a fixed 2 s. Sources are a ranking of trust, with a demotion that doubles. One type would be a switch between the two. |
 | A gateway's choice of a replica | Kept. It uses the peer transport, learns readiness and the leader from its polls, and shares only the rule for a slow replica (`outlier`) with the client. |
 | A watcher's indexes, and a certificate's signers | They select nothing: all indexes are asked, and a majority of the signers. |
+
+### One rank
+
+Packs and the signers' hedging then added two more rules, which made five. I had been wrong to look for one type that *owns* the endpoints: that would be a switch between their policies. What repeated was smaller.
+Each rule compared the same things in the same order, and three stored the end of a demotion, in three ways. `internal/base/endpoint` now has that order and that record, and each caller states only its rank:
+
+| Caller | Failure | Penalty | Load | Ties |
+|---|---|---|---|---|
+| A client's replica | Demoted or not, for 2 s, with one probe in each period | Slow | Attempts | From the current replica on |
+| A source | The rest of a demotion that doubles from 1 to 16 s | | Only between the replicas of a shard, before the sort | The user's order |
+| A gateway's replica | Attempts of this batch | Slow, then the leader | Candidates | Any |
+| A pack's peer | The rest of 60 s, on the core's own clock | | Calls | The oldest last call |
+| A signer | Demoted or not, for 10 s | Not this replica | | Random |
+
+It saves no lines: the package has 75, and the callers lost about 10. No failover test changed. A watcher also rotated its URLs by its payee, which did nothing, because the client then starts at a random one.
