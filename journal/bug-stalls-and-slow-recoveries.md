@@ -47,7 +47,41 @@ Request headers, and the calls inside a `Multiplex` request, are parsed without 
 
 At fe857ecc, five replicas sealed 2,000 claims a second on four cores, which they nearly filled, and the leader was killed for 10 s. In three runs the slowest seal took 2.8, 0.9 and 2.6 s, and the slowest finalization 1.3, 1.4 and 3.4 s. No run took longer than the others.
 In nine runs of 12,000 to 21,000 claims a second on a quiet machine, without a fault, no seal took over 1.1 s. With 10,000 borrowers on a host that withheld a quarter of the time, one took 5.5 s.
-So the seal of 12 s did not recur. The wide false claims and the feed of 7.2M claims were not repeated.
+So the seal of 12 s did not recur. The wide false claims and the feed of 7.2M claims [followed later](#the-last-two-cases).
 
 `host-faults` had once shown the clock at [85%](suspension.md), at a load average of 360. It ran at 97.5% through ten faults, at load averages of up to 160. The three runs above had 98.0, 97.7 and 90.9%, and ended at load averages of 60, 180 and 420.
 So the clock follows the lack of processor time, which is a known issue of its own.
+
+## The last two cases
+
+Both ran at 51291f00, with the cluster and its load on four cores.
+
+### The feed of 7.2M claims
+
+The guess had been that the harness stopped reading while it grew a slice of 3 GB. Three replicas got `retained_claims` 7200000, all empty, and took 10 new claims a second. Each reader started at genesis, all at the same time.
+
+| Reader | Result |
+|---|---|
+| One stream from each replica, without resumption | Each got all 14.4M decisions, in 279, 284 and 286 s. The longest wait for a message was 128 ms. |
+| One that stops reading for 7, 15 or 40 s | Each was disconnected. |
+| `FollowDecisions`, whose handler stops for 15 s | It resumed by itself, and got as many decisions. |
+
+So the length of a feed drops no stream, and a reader's stall does, by the [documented](../docs/limits.md#requests-to-a-replica) limit of 5 s. That fits the guess, but the original reader's stall was never measured.
+The case is closed. The original's memory limit of 2.5 GiB was not repeated.
+
+### Wide false claims
+
+The 14.5 s had occurred at a load average of 570 to 740 on 32 cores, or about 20 for each core. `BenchmarkWideFalseClaims` ran for 2 minutes beside busy loops on its cores:
+
+| Beside it | Claims a second | Slowest refutation | Finalization delay |
+|---|---|---|---|
+| Nothing | 320 | 2.1 s | 1.8 s |
+| Tests and the aging of a state, three runs | 252; 197; 245 | 3.3; 4.4; 3.8 s | 2.5; 4.2; 2.7 s |
+| 6 loops for each core | 114 | 6.3 s | 6.7 s |
+| 18 loops for each core | 53 | 14.4 s | **19.0 s** |
+
+**It is reproduced, and the delay follows the lack of processor time.** No run had a wrong status or a claim that stayed open. One difference remains: the original run's slowest refutation took only 1.9 s, under a throttle that has since been replaced.
+
+A delay of that size needs no stall. The throttle [cannot tell slow watchers from distant ones](sweep-backpressure.md#detecting-saturation) for the first 0.75 to 1.5 s, and admits everything meanwhile. On injected time, a surge of 3, 7 and 20 times
+the sweep rate leaves a lag of 2.5, 5.5 and 15.3 s. I did not trace which share of the 19 s was that first backlog. It is now the known issue, with `TestKnownIssueSurgeIsAdmittedBeforeTheSweepLags`.
+Throttling from a smaller lag would end it, but [was tried](sweep-backpressure.md#detecting-saturation), and slowed healthy clusters after every step of the load.
