@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -28,8 +29,9 @@ type shardDirectory struct {
 }
 
 type shardList struct {
-	shardCount uint32
-	urlHashes  []uint64
+	shardCount  uint32
+	firstHeight uint64
+	urlHashes   []uint64
 }
 
 // GetSource implements SourceService. SourceSet.CheckURLs calls it at the first use of a set, so claims find their shard.
@@ -38,8 +40,8 @@ func (d *shardDirectory) GetSource(ctx context.Context, request *bcrv1.GetSource
 	if err != nil {
 		return nil, err
 	}
-	listed := &shardList{response.GetShardCount(), response.GetShardUrlHashes()}
-	if known := d.shards.Load(); known == nil || known.shardCount != listed.shardCount || !slices.Equal(known.urlHashes, listed.urlHashes) {
+	listed := &shardList{response.GetShardCount(), response.GetSource().GetFirstHeight(), response.GetShardUrlHashes()}
+	if known := d.shards.Load(); known == nil || !known.equals(listed) {
 		d.shards.Store(listed)
 	}
 	return response, nil
@@ -62,6 +64,10 @@ func (s *SourceSet) getDirectory() (directory *shardDirectory) {
 	return directory
 }
 
+func (l *shardList) equals(other *shardList) bool {
+	return l.shardCount == other.shardCount && l.firstHeight == other.firstHeight && slices.Equal(l.urlHashes, other.urlHashes)
+}
+
 // findShard returns the shard that source serves, if it is listed.
 func (l *shardList) findShard(source Source) (shardIndex uint32, isListed bool) {
 	listIndex := slices.Index(l.urlHashes, source.urlHash)
@@ -72,7 +78,8 @@ func (l *shardList) findShard(source Source) (shardIndex uint32, isListed bool) 
 type shardRoutes struct {
 	*shardList
 	// replicas has the sources of each shard. preferring has those first, and then the others that are worth asking.
-	replicas, preferring map[uint32]*SourceSet
+	// reordered has those first, and then all others.
+	replicas, preferring, reordered map[uint32]*SourceSet
 	// callCount counts the preparations in progress that accept parts.
 	callCount atomic.Int64
 	// partFailedAt is when a part of a claim last failed on a shard that answers nothing else either, or nil.
@@ -97,7 +104,7 @@ func (s *SourceSet) getRoutes() *shardRoutes {
 }
 
 func (s *SourceSet) newRoutes(shards *shardList) *shardRoutes {
-	routes := &shardRoutes{shardList: shards, replicas: map[uint32]*SourceSet{}, preferring: map[uint32]*SourceSet{}}
+	routes := &shardRoutes{shardList: shards, replicas: map[uint32]*SourceSet{}, preferring: map[uint32]*SourceSet{}, reordered: map[uint32]*SourceSet{}}
 	for _, source := range s.sources {
 		if shardIndex, isListed := shards.findShard(source); isListed {
 			if routes.replicas[shardIndex] == nil {
@@ -109,16 +116,21 @@ func (s *SourceSet) newRoutes(shards *shardList) *shardRoutes {
 	for preferredIndex, replicas := range routes.replicas {
 		replicas.replicaCount = len(replicas.sources)
 		view := &SourceSet{sources: replicas.ListSources(), slots: s.slots, isForClaims: true, replicaCount: replicas.replicaCount}
+		reordered := &SourceSet{sources: replicas.ListSources(), slots: s.slots, replicaCount: replicas.replicaCount}
 		var forwarding []Source
 		for _, source := range s.sources {
-			if shardIndex, isListed := shards.findShard(source); !isListed {
+			shardIndex, isListed := shards.findShard(source)
+			if !isListed || shardIndex != preferredIndex {
+				reordered.sources = append(reordered.sources, source)
+			}
+			if !isListed {
 				view.sources = append(view.sources, source)
 			} else if source.onlyForwards = true; shardIndex != preferredIndex && len(forwarding) < maxForwardingShards {
 				forwarding = append(forwarding, source)
 			}
 		}
 		view.sources = append(view.sources, forwarding...)
-		routes.preferring[preferredIndex] = view
+		routes.preferring[preferredIndex], routes.reordered[preferredIndex] = view, reordered
 	}
 	return routes
 }
@@ -131,4 +143,15 @@ func (s *SourceSet) selectClaimSources(subject *common.Address) *SourceSet {
 		}
 	}
 	return &SourceSet{sources: s.sources, slots: s.slots, isForClaims: true}
+}
+
+// SelectBlockSources returns a view of s with all its sources, and first the replicas of the shard that stores the block at height.
+// Any other shard must fetch that block and its headers to prove an event in it. See journal/market-crash.md.
+func (s *SourceSet) SelectBlockSources(height uint64) *SourceSet {
+	routes := s.getRoutes()
+	if routes == nil {
+		return s
+	}
+	owner := shardhash.SelectStripeOwner(height-routes.firstHeight, shardhash.StripeLength, routes.shardCount)
+	return cmp.Or(routes.reordered[owner], s)
 }

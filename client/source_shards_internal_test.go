@@ -18,6 +18,8 @@ import (
 	"github.com/wuyan-lending/bcr/proto/bcr/v1/bcrv1connect"
 )
 
+const shardedFirstHeight = 100
+
 // shardedSource names urls as the peers of a source of two shards.
 type shardedSource struct {
 	bcrv1connect.UnimplementedSourceServiceHandler
@@ -25,14 +27,15 @@ type shardedSource struct {
 }
 
 func (s *shardedSource) GetSource(context.Context, *bcrv1.GetSourceRequest) (*bcrv1.GetSourceResponse, error) {
-	response := &bcrv1.GetSourceResponse{ShardCount: 2}
+	response := &bcrv1.GetSourceResponse{ShardCount: 2, Source: &bcrv1.SourceDescriptor{FirstHeight: shardedFirstHeight}}
 	for _, url := range s.urls {
 		response.ShardUrlHashes = append(response.ShardUrlHashes, shardhash.HashURL(url+"/"))
 	}
 	return response, nil
 }
 
-func TestOnlyFirstSourceSelectsShardOfSubject(t *testing.T) {
+// startShardedSources returns the URLs of five sources. 0 and 2 serve the first shard, 3 and 4 the second, and 1 is another operator's.
+func startShardedSources(t *testing.T) []string {
 	served, servers, urls := make([]shardedSource, 5), make([]*httptest.Server, 5), make([]string, 5)
 	for i := range served {
 		_, handler := bcrv1connect.NewSourceServiceHandler(&served[i])
@@ -45,6 +48,32 @@ func TestOnlyFirstSourceSelectsShardOfSubject(t *testing.T) {
 		server.Start()
 		t.Cleanup(server.Close)
 	}
+	return urls
+}
+
+func TestBlockSourcesBeginWithItsOwnerAndKeepEveryOther(t *testing.T) {
+	urls := startShardedSources(t)
+	listOrder := func(listedURLs []string, blockIndex uint64) (order []int) {
+		sources, err := NewSources(listedURLs, "")
+		require.NoError(t, err)
+		for _, source := range sources {
+			_, err := source.GetSource(t.Context(), &bcrv1.GetSourceRequest{})
+			require.NoError(t, err)
+		}
+		for _, source := range NewSourceSet(sources...).SelectBlockSources(shardedFirstHeight + blockIndex).ListSources() {
+			order = append(order, slices.Index(urls, source.URL))
+		}
+		return order
+	}
+	require.Equal(t, []int{0, 2, 1, 3, 4}, listOrder(urls, shardhash.StripeLength-1))
+	require.Equal(t, []int{3, 4, 0, 1, 2}, listOrder(urls, shardhash.StripeLength))
+	require.Equal(t, []int{0, 2, 1, 3, 4}, listOrder(urls, 2*shardhash.StripeLength))
+	require.Equal(t, []int{0, 1, 2}, listOrder(urls[:3], shardhash.StripeLength), "the set lacks the owner")
+	require.Equal(t, []int{0}, listOrder(urls[:1], shardhash.StripeLength))
+}
+
+func TestOnlyFirstSourceSelectsShardOfSubject(t *testing.T) {
+	urls := startShardedSources(t)
 	sources, err := NewSources(urls, "")
 	require.NoError(t, err)
 	set := NewSourceSet(sources...)

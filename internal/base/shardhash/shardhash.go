@@ -1,4 +1,4 @@
-// Package shardhash holds the hash functions on which the shards of a source and its clients must agree.
+// Package shardhash holds the functions on which the shards of a source and its clients must agree.
 package shardhash
 
 import (
@@ -9,6 +9,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 )
+
+// StripeLength is the number of consecutive blocks that one shard stores. journal/source-shards.md has the alternatives.
+const StripeLength = 1 << 13
+
+// SelectStripeOwner returns the shard that stores the block at blockIndex, which counts from the source's first height.
+func SelectStripeOwner(blockIndex, stripeLength uint64, shardCount uint32) uint32 {
+	return uint32(blockIndex / stripeLength % uint64(shardCount))
+}
 
 // HashAddress returns the hash that selects an address's shard, and its partition and slot in an index segment.
 func HashAddress(address *common.Address) uint64 { return xxhash.Sum64(address[:]) }

@@ -4,11 +4,13 @@ package stripe
 import (
 	"fmt"
 	"math/bits"
+
+	"github.com/wuyan-lending/bcr/internal/base/shardhash"
 )
 
 const (
-	// DefaultLength is the stripe length of every deployment. journal/source-shards.md has the alternatives.
-	DefaultLength = 1 << 13
+	// DefaultLength is the stripe length of every deployment.
+	DefaultLength = shardhash.StripeLength
 	// MinLength is the shortest stripe. Tests use it.
 	MinLength = 32
 )
@@ -43,7 +45,7 @@ func (l Layout) IsDivided() bool { return l.Length != 0 }
 
 // SelectOwner returns the index of the shard that owns height.
 func (l Layout) SelectOwner(height uint64) uint32 {
-	return uint32((height - l.FirstHeight) / l.Length % uint64(l.ShardCount))
+	return shardhash.SelectStripeOwner(height-l.FirstHeight, l.Length, l.ShardCount)
 }
 
 // IsOwned reports whether this shard owns height.
