@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -29,8 +28,8 @@ type Upstream interface {
 }
 
 // Relay serves the sweep feed to many watchers from one subscription to a replica. It keeps no backlog: each subscriber first has a
-// subscription of its own, until it has reached the shared one. The claims that replicas assign to the relay go to its first
-// subscriber, so the shared subscription exists only while there is one. See journal/sweep-relay.md.
+// subscription of its own, until it has reached the shared one. Each part that a replica assigns to the relay goes to
+// its first subscriber, so the shared subscription exists only while there is one. See journal/sweep-relay.md.
 type Relay struct {
 	// ctx ends every stream.
 	ctx      context.Context
@@ -44,9 +43,7 @@ type Relay struct {
 // relaySession is the shared subscription.
 type relaySession struct {
 	feed *sweepFeed
-	// assignedEnd is the sequence after the latest claim that a replica has assigned to the relay.
-	assignedEnd atomic.Uint64
-	stop        func()
+	stop func()
 }
 
 // NewRelay returns a Relay that serves until ctx ends.
@@ -62,7 +59,7 @@ func (r *Relay) joinSession() (feed *sweepFeed, leave func()) {
 		ctx, cancel := context.WithCancel(r.ctx)
 		var publishing sync.WaitGroup
 		started := &relaySession{feed: newSweepFeed(nil, false), stop: func() { cancel(); publishing.Wait() }}
-		started.feed.assignsSequences = func(first, _ registry.Sequence) bool { return uint64(first) < started.assignedEnd.Load() }
+		started.feed.isRelay = true
 		publishing.Go(func() {
 			for ; ctx.Err() == nil; _ = wait.Sleep(ctx, relayRetryDelay) {
 				started.feed.publishBatch(&sweepBatch{err: started.publishResponses(ctx, r.upstream)})
@@ -93,9 +90,6 @@ func (s *relaySession) publishResponses(ctx context.Context, upstream Upstream) 
 			if err != nil {
 				return err
 			}
-			if response.GetAssignedCount() > 0 {
-				s.assignedEnd.Store(response.GetNextSequence())
-			}
 			s.feed.publishBatch(batch)
 			return nil
 		})
@@ -125,6 +119,7 @@ func convertResponse(response *bcrv1.StreamSweepResponse, filters map[uint64]fil
 		registryEpoch: response.GetRegistryEpoch(), unfreezeEpoch: response.GetUnfreezeEpoch(),
 		firstSequence: nextSequence - registry.Sequence(len(records)), nextSequence: nextSequence, records: response.GetRecords(), recordCount: len(records),
 		refutedSequences: response.GetRefutedSequences(), storedOmissions: response.GetStoredOmissions(),
+		foreignCount: max(0, len(records)-int(response.GetAssignedCount())),
 	}
 	hasFilter := map[uint64]bool{}
 	for i := range records {
@@ -204,6 +199,7 @@ func (s *sweepSubscriber) sendRest(batch *sweepBatch) error {
 	rest := &sweepBatch{
 		commitIndex: batch.commitIndex, clockMs: batch.clockMs, registryEpoch: batch.registryEpoch, unfreezeEpoch: batch.unfreezeEpoch,
 		firstSequence: s.nextSequence, nextSequence: batch.nextSequence, records: claim.AppendSweepRecords(nil, records), recordCount: len(records), filters: batch.filters,
+		foreignCount: max(0, batch.foreignCount-(batch.recordCount-len(records))),
 	}
 	_, err = s.sendBatches(rest, rest)
 	return err

@@ -3,6 +3,8 @@ package feeds
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +25,28 @@ func TestSubscriberJoinsInTheMiddleOfARelayedBatchButNotBeforeIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []claim.SweepRecord{{Sequence: 11}, {Sequence: 12}}, records)
 	require.EqualValues(t, 13, sent.GetNextSequence())
+}
+
+func TestRelayPassesEachAssignedPartToAnotherSubscriber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feed, batches := &sweepFeed{isRelay: true}, linkSweepBatches(10, 20, 30, 40, 50, 60)
+		for i, foreignCount := range []int{10, 6, 10, 0, 10} {
+			batches[i].foreignCount, batches[i].publishTime = foreignCount, time.Now()
+		}
+		requireMessage := func(nextSequence uint64, assignedCount uint32) {
+			response := sendSweepMessage(t, feed, batches)
+			require.Equal(t, nextSequence, response.GetNextSequence())
+			require.Equal(t, assignedCount, response.GetAssignedCount())
+		}
+		requireMessage(30, 4)
+		requireMessage(50, 10)
+		requireMessage(60, 0)
+
+		feed = &sweepFeed{isRelay: true}
+		time.Sleep(maxAssignmentDelay)
+		requireMessage(60, 34) // A late subscriber takes all claims from the first assigned one.
+		requireMessage(60, 0)
+	})
 }
 
 // scriptedUpstream sends responses to each subscription.

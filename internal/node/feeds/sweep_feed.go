@@ -48,8 +48,9 @@ const (
 )
 
 // In a market crash, batches end at multiples of sequencesPerAssignment, and a message at the first such end that is unassigned. Otherwise
-// the seals of one slow commit would all go to one watcher, and those at the end of a block to two. A batch that is still unassigned
-// after maxAssignmentDelay ends no message, so that subscribers which do not read cannot slow the others.
+// the seals of one slow commit would all go to one watcher, and those at the end of a block to two. A relay's message ends at each batch
+// that a replica has assigned to it. A batch that is still unassigned after maxAssignmentDelay ends no message, so that subscribers which
+// do not read cannot slow the others.
 const (
 	sequencesPerAssignment = 256
 	maxAssignmentDelay     = 50 * time.Millisecond
@@ -95,6 +96,8 @@ type sweepBatch struct {
 	filters          []filterDefinition
 	refutedSequences []uint64
 	storedOmissions  []byte
+	// foreignCount is 0, except in a relay: there it counts the first records, which the replica did not assign to the relay.
+	foreignCount int
 	// isPartial reports that the state had later seals.
 	isPartial bool
 
@@ -113,6 +116,8 @@ type sweepFeed struct {
 	state *registry.Store
 	// isSeries restricts the feed to series claims. They are few, so it neither paces its messages nor lists refutations.
 	isSeries bool
+	// isRelay marks the feed of a Relay, which has no state.
+	isRelay bool
 	// assignsSequences, unless nil, reports whether this feed assigns the claims from first through last, as opposed to other feeds.
 	assignsSequences func(first, last registry.Sequence) bool
 	// recordBatch, unless nil, is called before each batch is published.
@@ -129,7 +134,7 @@ type sweepFeed struct {
 	pages *cache.Cache[pageKey, *sweepBatch]
 
 	subscriberCount atomic.Int64
-	// unassignedSequence is the lowest sequence above all those that were sent to a subscriber.
+	// unassignedSequence is the lowest sequence above all those that assignClaims has covered.
 	unassignedSequence atomic.Uint64
 }
 
@@ -154,7 +159,7 @@ func (f *sweepFeed) drawSendInterval() time.Duration {
 func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) uint32 {
 	for {
 		unassigned := f.unassignedSequence.Load()
-		if registry.Sequence(unassigned) >= nextSequence || firstSequence == nextSequence {
+		if registry.Sequence(unassigned) >= nextSequence || firstSequence >= nextSequence {
 			return 0
 		}
 		if f.unassignedSequence.CompareAndSwap(unassigned, uint64(nextSequence)) {
@@ -167,10 +172,15 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 	}
 }
 
-// endsAssignment reports whether a message must end with batch, and leave the later ones to other subscribers.
+// hasUnassignedClaims reports whether batch has claims that this feed may assign, and that no subscriber has taken.
+func (f *sweepFeed) hasUnassignedClaims(batch *sweepBatch) bool {
+	return batch.foreignCount < batch.recordCount && registry.Sequence(f.unassignedSequence.Load()) < batch.nextSequence
+}
+
+// endsAssignment reports whether a message must end with batch, which has unassigned claims, and leave the later ones to other subscribers.
 func (f *sweepFeed) endsAssignment(batch *sweepBatch) bool {
-	return f.refutationRate.isHigh.Load() && batch.nextSequence%sequencesPerAssignment == 0 &&
-		registry.Sequence(f.unassignedSequence.Load()) < batch.nextSequence && time.Since(batch.publishTime) < maxAssignmentDelay
+	isBoundary := f.isRelay || f.refutationRate.isHigh.Load() && batch.nextSequence%sequencesPerAssignment == 0
+	return isBoundary && time.Since(batch.publishTime) < maxAssignmentDelay
 }
 
 // newVoterAssignment returns assignsSequences for the feed of a replica. getVoterIndex is that of Config.

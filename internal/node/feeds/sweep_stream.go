@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -132,6 +133,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	}
 	weightLimit := s.sentWeight + maxMessageFilterWeight
 	s.records = s.records[:0]
+	firstAssigned := registry.Sequence(math.MaxUint64)
 	if s.missed != nil {
 		response.RefutedSequences, response.StoredOmissions, s.missed = s.missed.refutedSequences, s.missed.storedOmissions, nil
 	}
@@ -143,7 +145,10 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 			recordCount += last.recordCount
 			s.addNewFilters(response, last.filters)
 		}
-		s.hasFullAssignment = s.feed.endsAssignment(last)
+		if s.hasFullAssignment = false; s.feed.hasUnassignedClaims(last) {
+			firstAssigned = min(firstAssigned, last.firstSequence+registry.Sequence(last.foreignCount))
+			s.hasFullAssignment = s.feed.endsAssignment(last)
+		}
 		isFull := recordCount >= maxSweepRecords || s.sentWeight >= weightLimit || s.hasFullAssignment
 		if last == limit || isFull || last.next.err != nil || s.needsBacklog(last.next) {
 			break
@@ -152,7 +157,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	response.CommitIndex, response.ClockMs = uint64(last.commitIndex), uint64(last.clockMs)
 	response.RegistryEpoch, response.UnfreezeEpoch = last.registryEpoch, last.unfreezeEpoch
 	response.Records, response.NextSequence = s.records, uint64(s.nextSequence)
-	response.AssignedCount = min(s.feed.assignClaims(firstSequence, s.nextSequence), uint32(recordCount))
+	response.AssignedCount = min(s.feed.assignClaims(max(firstSequence, firstAssigned), s.nextSequence), uint32(recordCount))
 	return last, s.send(response)
 }
 
