@@ -10,6 +10,7 @@ import (
 	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/internal/registry"
 	"github.com/wuyan-lending/bcr/internal/testkit/registrytest"
+	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
 func TestBusyFeedsAssignEachClaimOnTwoReplicasAndInACrashOnOne(t *testing.T) {
@@ -61,4 +62,27 @@ func TestMarketCrashDividesABurstOfSealsBetweenSubscribers(t *testing.T) {
 		require.EqualValues(t, sequencesPerAssignment+11, response.GetAssignedCount(), "a late subscriber takes all that is left")
 		require.EqualValues(t, burstCount+1, response.GetNextSequence())
 	})
+}
+
+func TestMarketCrashLeavesAssignmentsToUndesignatedSubscribers(t *testing.T) {
+	for name, test := range map[string]struct{ refutationCount, undesignatedCount, expectedCount int }{
+		"no crash":            {minCrashRefutations - 1, 1, 10},
+		"no other subscriber": {minCrashRefutations, 0, 10},
+		"crash":               {minCrashRefutations, 1, 0},
+	} {
+		feed, batches := new(sweepFeed), linkSweepBatches(10, 20)
+		feed.refutationRate.addEvents(test.refutationCount, minCrashRefutations)
+		feed.undesignatedCount.Store(int64(test.undesignatedCount))
+		var sent *bcrv1.StreamSweepResponse
+		designated := newSweepSubscriber(feed, 10, func(response *bcrv1.StreamSweepResponse) error {
+			sent = response
+			return nil
+		})
+		designated.isDesignated = true
+		_, err := designated.sendBatches(batches[0], batches[0])
+		require.NoError(t, err)
+		require.EqualValues(t, 20, sent.GetNextSequence(), name)
+		require.EqualValues(t, test.expectedCount, sent.GetAssignedCount(), name)
+		require.EqualValues(t, 10-test.expectedCount, sendSweepMessage(t, feed, batches).GetAssignedCount(), name)
+	}
 }

@@ -133,7 +133,8 @@ type sweepFeed struct {
 	// pages has recent pages of the backlog.
 	pages *cache.Cache[pageKey, *sweepBatch]
 
-	subscriberCount atomic.Int64
+	// undesignatedCount counts those of a replica's subscribers that have no designated account.
+	subscriberCount, undesignatedCount atomic.Int64
 	// unassignedSequence is the lowest sequence above all those that assignClaims has covered.
 	unassignedSequence atomic.Uint64
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wuyan-lending/bcr/apierror"
 	"github.com/wuyan-lending/bcr/internal/base/wait"
 	"github.com/wuyan-lending/bcr/internal/registry"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	bcrv1 "github.com/wuyan-lending/bcr/proto/bcr/v1"
 )
 
@@ -31,6 +32,7 @@ type sweepSubscriber struct {
 	records []byte
 	// hasFullAssignment reports that sweepFeed.endsAssignment ended the latest message.
 	hasFullAssignment bool
+	isDesignated      bool
 }
 
 func newSweepSubscriber(feed *sweepFeed, firstSequence registry.Sequence, send func(*bcrv1.StreamSweepResponse) error) *sweepSubscriber {
@@ -62,6 +64,10 @@ func (f *Feeds) StreamSweep(
 	}
 	feed.subscriberCount.Add(1)
 	defer feed.subscriberCount.Add(-1)
+	if _, subscriber.isDesignated = admission.GetAccount(ctx); !subscriber.isDesignated {
+		feed.undesignatedCount.Add(1)
+		defer feed.undesignatedCount.Add(-1)
+	}
 	for {
 		if err := f.checkStream(ctx); err != nil {
 			return err
@@ -133,7 +139,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	}
 	weightLimit := s.sentWeight + maxMessageFilterWeight
 	s.records = s.records[:0]
-	firstAssigned := registry.Sequence(math.MaxUint64)
+	firstAssigned, takesAssignments := registry.Sequence(math.MaxUint64), s.takesAssignments()
 	if s.missed != nil {
 		response.RefutedSequences, response.StoredOmissions, s.missed = s.missed.refutedSequences, s.missed.storedOmissions, nil
 	}
@@ -145,7 +151,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 			recordCount += last.recordCount
 			s.addNewFilters(response, last.filters)
 		}
-		if s.hasFullAssignment = false; s.feed.hasUnassignedClaims(last) {
+		if s.hasFullAssignment = false; takesAssignments && s.feed.hasUnassignedClaims(last) {
 			firstAssigned = min(firstAssigned, last.firstSequence+registry.Sequence(last.foreignCount))
 			s.hasFullAssignment = s.feed.endsAssignment(last)
 		}
@@ -159,6 +165,12 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	response.Records, response.NextSequence = s.records, uint64(s.nextSequence)
 	response.AssignedCount = min(s.feed.assignClaims(max(firstSequence, firstAssigned), s.nextSequence), uint32(recordCount))
 	return last, s.send(response)
+}
+
+// takesAssignments is false for a designated watcher in a market crash, unless the replica has no other subscriber. It would get as many
+// claims as a relay with all its watchers, and have no workers left for those that the others fail to refute.
+func (s *sweepSubscriber) takesAssignments() bool {
+	return !s.isDesignated || !s.feed.refutationRate.isHigh.Load() || s.feed.undesignatedCount.Load() == 0
 }
 
 // addNewFilters adds to response the filters that the subscriber lacks.
