@@ -51,4 +51,4 @@ Each rule compared the same things in the same order, and three stored the end o
 | A pack's peer | The rest of 60 s, on the core's own clock | | Calls | The oldest last call |
 | A signer | Demoted or not, for 10 s | Not this replica | | Random |
 
-It saves no lines: the package has 75, and the callers lost about 10. No failover test changed. A watcher also rotated its URLs by its payee, which did nothing, because the client then starts at a random one.
+It saves no lines: the package has 71, and the callers kept their size. No failover test changed. A watcher also rotated its URLs by its payee, which did nothing, because the client then starts at a random one.
