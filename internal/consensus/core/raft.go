@@ -3,6 +3,7 @@ package core
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,8 @@ import (
 const (
 	maxInflightMessages = 4096
 	maxInflightBatches  = 16
+	// firstCampaignDelay is the interval of recovery's probes, within which all voters of a restored cluster start Raft.
+	firstCampaignDelay = 50 * time.Millisecond
 )
 
 // startRaft creates the RawNode, which regards the whole log as durable.
@@ -45,9 +48,15 @@ func (c *Core) startRaft() {
 	c.quorum.committedAt, c.quorum.contactAt = c.environment.Now(), c.environment.Now()
 	c.quorum.echoedSentAt = c.environment.Now()
 	c.election = election{term: c.log.Term}
-	if c.log.GetBase().Index > 0 && c.log.GetSizeAfter(0) < c.config.Limits.RetainedBytes/2 {
-		// The log starts at a recent snapshot. As the leader, this replica would have to send a snapshot even to a
-		// follower that is only slightly behind, so the others campaign first.
+	startsAtSnapshot := c.log.GetBase().Index > 0 && c.log.GetSizeAfter(0) < c.config.Limits.RetainedBytes/2
+	if startsAtSnapshot && c.log.Term == 0 {
+		// This is the first start after a restore, at which every voter has the same state.
+		c.election.campaignAt = c.environment.Now() + firstCampaignDelay + c.drawDuration(firstCampaignDelay)
+		return
+	}
+	if startsAtSnapshot {
+		// As the leader, this replica would have to send a snapshot even to a follower that is only slightly behind, so the others
+		// campaign first.
 		c.election.failedTermCount = maxCampaignBackoff / 2
 	}
 	c.postponeCampaign()
