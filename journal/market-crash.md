@@ -131,3 +131,9 @@ The limit is the machine's processors, and no single stage. The processes used 2
 So a refutation adds about 2 ms there, and the target would take 40 cores. That includes the claims that the throttle refused after their verification, a lookup in all 300 watchers that an empty claim does not need, and the fixed costs of
 a lower rate. On four cores with one replica, its own steps took 0.5 ms: 215 µs at the source, 90 in the watcher, and about 170 in the replica. At most 19 µs of those are on the apply thread, which would allow 10,000 a second beside
 their claims. It has still not run on separate machines, where `full-book` with a `false_share` of 0.6 is the test.
+
+## On separate machines
+
+**Question.** [62 machines](whole-book-with-packs.md#a-market-crash) settled 58% of 20,000 claims a second while most were idle. What holds the watermarks there: the assignment, a watcher's 256 concurrent refutations, the
+delays of the other watchers, or the replicas? And does the throttle refuse claims that the watchers could have swept? One machine cannot say, because its processors are the limit at a lower rate. The smallest cluster that leaves each role
+half idle has 28 machines of 8 cores: 8 sources, 5 replicas, 4 gateways, 7 for watchers and 4 generators.
