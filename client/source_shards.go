@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -132,3 +133,22 @@ func (s *SourceSet) selectClaimSources(subject *common.Address) *SourceSet {
 	}
 	return &SourceSet{sources: s.sources, slots: s.slots, isForClaims: true}
 }
+
+var xRoute = exp.Knob("ROUTE", 0)
+
+func (s *SourceSet) SelectBlockSources(height uint64) *SourceSet {
+	routes := s.getRoutes()
+	if routes == nil || xRoute == 0 {
+		return s
+	}
+	owners := routes.replicas[uint32((height-uint64(xFirst))/8192%uint64(routes.shardCount))]
+	view := &SourceSet{sources: owners.ListSources(), slots: s.slots}
+	for _, source := range s.sources {
+		if source.health != owners.sources[0].health {
+			view.sources = append(view.sources, source)
+		}
+	}
+	return view
+}
+
+var xFirst = exp.Knob("FIRST", 0)

@@ -2,6 +2,7 @@ package watcher
 
 import (
 	"encoding/binary"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"math"
 	"time"
 
@@ -74,8 +75,10 @@ func (p *backupPacer) getDesignatedDelay(sequence uint64) time.Duration {
 // getExtraDelay is added to the delay of a refutation. With a fixed delay, watchers would repeat every refutation as soon as those take longer.
 // The time until the feed announces one cannot replace attemptDuration: if the assigned watchers have failed, it includes this delay.
 func (p *backupPacer) getExtraDelay() time.Duration {
-	return min(attemptDurationFactor*p.getAttemptDuration(), maxBackupPause)
+	return min(attemptDurationFactor*p.getAttemptDuration(), xExtra)
 }
+
+var xExtra = exp.Ms("EXTRA", 600)
 
 func (p *backupPacer) getAttemptDuration() time.Duration {
 	if time.Since(p.attemptEndTime) > attemptDurationLifetime {

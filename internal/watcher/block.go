@@ -27,7 +27,7 @@ func (f *omissionFinder) proveBlock(ctx context.Context, height uint64, excluded
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	var denialCount atomic.Int64
-	proofs, _, err := client.CallSources(ctx, f.sourceSet, 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
+	proofs, _, err := client.CallSources(ctx, f.sourceSet.SelectBlockSources(height), 1, func(ctx context.Context, source client.Source) ([]*bcrv1.EventProof, error) {
 		response, err := source.ProveEvents(ctx, request)
 		if err != nil {
 			return nil, err

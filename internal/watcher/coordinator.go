@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"math"
 	"slices"
 	"sync"
@@ -26,7 +27,7 @@ const (
 
 // workerLimits has the most running tasks of each kind. backupPacer sets that of backupRefutation, and a backupWait never runs.
 var workerLimits = [taskKindCount]int{
-	assignedCount: 1, backupCount: 1, repeatedCount: 4, comparisonWait: 64, assignedRefutation: 256, repeatedRefutation: 8, settledWork: 1,
+	assignedCount: 1, backupCount: 1, repeatedCount: 4, comparisonWait: 64, assignedRefutation: exp.Knob("WORKERS", 256), repeatedRefutation: 8, settledWork: 1,
 }
 
 type completion struct {
@@ -115,6 +116,17 @@ func (c *coordinator) publishWatermark() {
 }
 
 func (c *coordinator) receiveMessage(message feedMessage) {
+	if !c.sweeper.isSeries && message.GetAssignedCount() > 0 {
+		exp.Trace("A", c.sweeper.name(), message.GetNextSequence(), message.GetAssignedCount(), c.sweeper.Key != nil)
+	}
+	if !c.sweeper.isSeries && c.sweeper.Key != nil {
+		var seq uint64
+		kind := taskKind(-1)
+		if len(c.openTasks) > 0 {
+			seq, kind = c.openTasks[0].task.firstSequence, c.openTasks[0].task.kind
+		}
+		exp.Trace("F", c.sweeper.name(), message.GetNextSequence(), seq, int(kind), c.runningCounts[assignedRefutation], len(c.queues[assignedRefutation]), c.pacer.getExtraDelay().Milliseconds(), len(c.queues[backupCount]))
+	}
 	if c.received != 0 && !c.sweeper.isSeries {
 		c.deferred.includeRange(sequenceRange{max(c.received, c.startSequence), message.getFirstSequence()})
 	}

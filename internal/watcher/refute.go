@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -18,9 +19,32 @@ var errNoQuorum = errors.New("no replica with a quorum answers")
 
 // refuteClaim succeeds once the claim is settled, or every surplus is withdrawn or disproved. A surplus that cannot be
 // proven is never taken for a complete claim, since the source may be withholding the proof.
-func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
+func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) (r outcome) {
 	startTime := time.Now()
+	var t1, t2 int64
+	defer func() {
+		res := "lost"
+		if r.isWon {
+			res = "won"
+		} else if r.err != nil {
+			res = "err"
+		} else if r.attemptDuration == 0 {
+			res = "read"
+		}
+		role := "b"
+		if s.Key != nil {
+			role = "d"
+		}
+		if refutation.claims[0].isAssigned {
+			role += "a"
+		}
+		exp.Trace("R", s.name(), refutation.firstSequence, role, res, startTime.Sub(refutation.creationTime).Milliseconds(), t1, t2, time.Since(startTime).Milliseconds(), refutation.claims[0].MemberCount)
+		if r.err != nil {
+			exp.Trace("E", r.err)
+		}
+	}()
 	finder, err := s.newOmissionFinder(ctx, refutation.claims[0])
+	t1 = time.Since(startTime).Milliseconds()
 	if err != nil {
 		return outcome{err: err}
 	}
@@ -29,6 +53,7 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	}
 	finder.isLatestOnly = true
 	proofs, err := finder.proveLatestOmissions(ctx)
+	t2 = time.Since(startTime).Milliseconds()
 	if err != nil {
 		checked := s.recountClaim(ctx, refutation.claims[0])
 		if checked.endsDispute() || checked.isComplete && errors.Is(err, errNoSurplus) {
@@ -49,6 +74,8 @@ func (s *sweeper) refuteClaim(ctx context.Context, refutation *task) outcome {
 	s.Logger.Info("refuted a claim", "claim_id", finder.claimID, "omitted", getPosition(proofs[0]))
 	return outcome{status: statusRefuted, isWon: true, attemptDuration: time.Since(startTime)}
 }
+
+func (s *sweeper) name() string { return fmt.Sprintf("%x", s.Payee[18:]) }
 
 // markOutage wraps errNoQuorum around an error of the registry that every other request would get too.
 func markOutage(err error) error {

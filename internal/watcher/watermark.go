@@ -2,6 +2,7 @@ package watcher
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,6 +97,9 @@ func (s *sweeper) reportWatermark(ctx context.Context, pending *pendingWatermark
 	signature, err := watermark.Sign(s.Key)
 	if err != nil {
 		return err
+	}
+	if t := time.Now(); !s.isSeries {
+		defer func() { exp.Trace("W", s.name(), time.Since(t).Milliseconds()) }()
 	}
 	_, err = s.Registry.ReportSweep(ctx, &bcrv1.ReportSweepRequest{Watermark: watermark.ToProto(), Signature: signature.Hex()})
 	return err

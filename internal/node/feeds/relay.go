@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,9 @@ func (s *relaySession) publishResponses(ctx context.Context, upstream Upstream) 
 			}
 			if response.GetAssignedCount() > 0 {
 				s.assignedEnd.Store(response.GetNextSequence())
+			}
+			if batch.assignedCount = response.GetAssignedCount(); batch.assignedCount > 0 {
+				exp.Trace("G", response.GetNextSequence(), batch.assignedCount, s.feed.subscriberCount.Load())
 			}
 			s.feed.publishBatch(batch)
 			return nil

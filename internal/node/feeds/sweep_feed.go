@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/exp"
 	"iter"
 	"math/rand/v2"
 	"sync/atomic"
@@ -42,7 +43,6 @@ const (
 // by assigningVoterCount voters, and in a market crash by one. See journal/refutation-stagger.md and journal/market-crash.md.
 const (
 	assigningVoterCount = 2
-	sequencesPerBlock   = 4096
 	// A feed is busy from minBusySeals a second. minCrashRefutations a second are a market crash.
 	minBusySeals, minCrashRefutations = 300, 1500
 )
@@ -51,9 +51,12 @@ const (
 // the seals of one slow commit would all go to one watcher, and those at the end of a block to two. A batch that is still unassigned
 // after maxAssignmentDelay ends no message, so that subscribers which do not read cannot slow the others.
 const (
-	sequencesPerAssignment = 256
-	maxAssignmentDelay     = 50 * time.Millisecond
+	maxAssignmentDelay = 50 * time.Millisecond
 )
+
+var sequencesPerBlock, sequencesPerAssignment, xRelay = registry.Sequence(exp.Knob("BLOCK", 4096)), registry.Sequence(exp.Knob("PART", 256)), exp.Knob("RELAY", 0)
+
+var xSpare = exp.Knob("SPARE", 0)
 
 // rateDetector tells whether the latest second, or the current one so far, had a threshold of events. Only one goroutine may add.
 type rateDetector struct {
@@ -96,7 +99,8 @@ type sweepBatch struct {
 	refutedSequences []uint64
 	storedOmissions  []byte
 	// isPartial reports that the state had later seals.
-	isPartial bool
+	isPartial     bool
+	assignedCount uint32
 
 	// err, if set, replaces the fields above and ends every stream.
 	err         error
@@ -128,7 +132,7 @@ type sweepFeed struct {
 	// pages has recent pages of the backlog.
 	pages *cache.Cache[pageKey, *sweepBatch]
 
-	subscriberCount atomic.Int64
+	subscriberCount, designatedCount atomic.Int64
 	// unassignedSequence is the lowest sequence above all those that were sent to a subscriber.
 	unassignedSequence atomic.Uint64
 }
@@ -169,6 +173,9 @@ func (f *sweepFeed) assignClaims(firstSequence, nextSequence registry.Sequence) 
 
 // endsAssignment reports whether a message must end with batch, and leave the later ones to other subscribers.
 func (f *sweepFeed) endsAssignment(batch *sweepBatch) bool {
+	if f.state == nil && xRelay == 1 {
+		return batch.assignedCount > 0 && registry.Sequence(f.unassignedSequence.Load()) < batch.nextSequence && time.Since(batch.publishTime) < 4*maxAssignmentDelay
+	}
 	return f.refutationRate.isHigh.Load() && batch.nextSequence%sequencesPerAssignment == 0 &&
 		registry.Sequence(f.unassignedSequence.Load()) < batch.nextSequence && time.Since(batch.publishTime) < maxAssignmentDelay
 }

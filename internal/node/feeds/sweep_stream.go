@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"context"
+	"github.com/wuyan-lending/bcr/internal/rpc/admission"
 	"time"
 
 	"github.com/wuyan-lending/bcr/apierror"
@@ -30,6 +31,7 @@ type sweepSubscriber struct {
 	records []byte
 	// hasFullAssignment reports that sweepFeed.endsAssignment ended the latest message.
 	hasFullAssignment bool
+	isDesignated      bool
 }
 
 func newSweepSubscriber(feed *sweepFeed, firstSequence registry.Sequence, send func(*bcrv1.StreamSweepResponse) error) *sweepSubscriber {
@@ -58,6 +60,10 @@ func (f *Feeds) StreamSweep(
 	})
 	if err != nil {
 		return err
+	}
+	if _, subscriber.isDesignated = admission.GetAccount(ctx); subscriber.isDesignated {
+		feed.designatedCount.Add(1)
+		defer feed.designatedCount.Add(-1)
 	}
 	feed.subscriberCount.Add(1)
 	defer feed.subscriberCount.Add(-1)
@@ -132,6 +138,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	}
 	weightLimit := s.sentWeight + maxMessageFilterWeight
 	s.records = s.records[:0]
+	isSpared := xSpare == 1 && s.isDesignated && s.feed.refutationRate.isHigh.Load() && s.feed.subscriberCount.Load() > s.feed.designatedCount.Load()
 	if s.missed != nil {
 		response.RefutedSequences, response.StoredOmissions, s.missed = s.missed.refutedSequences, s.missed.storedOmissions, nil
 	}
@@ -143,7 +150,7 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 			recordCount += last.recordCount
 			s.addNewFilters(response, last.filters)
 		}
-		s.hasFullAssignment = s.feed.endsAssignment(last)
+		s.hasFullAssignment = !isSpared && s.feed.endsAssignment(last)
 		isFull := recordCount >= maxSweepRecords || s.sentWeight >= weightLimit || s.hasFullAssignment
 		if last == limit || isFull || last.next.err != nil || s.needsBacklog(last.next) {
 			break
@@ -152,7 +159,13 @@ func (s *sweepSubscriber) sendBatches(first, limit *sweepBatch) (last *sweepBatc
 	response.CommitIndex, response.ClockMs = uint64(last.commitIndex), uint64(last.clockMs)
 	response.RegistryEpoch, response.UnfreezeEpoch = last.registryEpoch, last.unfreezeEpoch
 	response.Records, response.NextSequence = s.records, uint64(s.nextSequence)
+	if isSpared {
+		return last, s.send(response)
+	}
 	response.AssignedCount = min(s.feed.assignClaims(firstSequence, s.nextSequence), uint32(recordCount))
+	if s.feed.state == nil && xRelay == 1 {
+		response.AssignedCount = min(response.AssignedCount, last.assignedCount)
+	}
 	return last, s.send(response)
 }
 
