@@ -64,17 +64,27 @@ func (p ProvenMembers) GetMembersSize() int {
 
 // ListPositions returns the positions of the members in p. It verifies nothing.
 func (p ProvenMembers) ListPositions() ([]ledger.Position, error) {
+	return evaluateMembers(p, Members.ListPositions)
+}
+
+// ComputeRoot returns the root of the members in p. It verifies nothing.
+func (p ProvenMembers) ComputeRoot() (common.Hash, error) {
+	return evaluateMembers(p, Members.ComputeRoot)
+}
+
+// evaluateMembers calls evaluate with the members in p, which are valid only during that call.
+func evaluateMembers[Result any](p ProvenMembers, evaluate func(Members) (Result, error)) (result Result, _ error) {
 	if !p.IsCompressed() {
-		return Members(p[min(countSize, len(p)):][:p.GetMembersSize()]).ListPositions()
+		return evaluate(Members(p[min(countSize, len(p)):][:p.GetMembersSize()]))
 	}
 	body, _ := p.splitBody()
 	verifier := memberVerifiers.Get().(*memberVerifier) // Only its buffer is used.
 	defer memberVerifiers.Put(verifier)
 	members, err := bodycodec.AppendMembers(verifier.decompressed[:0], body)
 	if verifier.decompressed = members; err != nil {
-		return nil, err
+		return result, err
 	}
-	return Members(members).ListPositions()
+	return evaluate(members)
 }
 
 // readPacked reads the members of non-empty ProvenMembers in the packed form, and returns the bytes after them.

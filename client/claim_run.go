@@ -61,7 +61,7 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 		}
 		hasOmission := false
 		if !r.mayOmitProvenEvents {
-			hasOmission, err = r.client.detectOmission(ctx, &statement.Scope, provenMembers)
+			hasOmission, err = r.client.detectOmission(ctx, &statement, provenMembers)
 		}
 		if hasOmission {
 			// The next source may split scope at another height, so all of its events are required.
@@ -137,8 +137,9 @@ func checkPreparation(scope claim.Scope, request *bcrv1.PrepareClaimRequest, res
 	if response.GetMemberBlocks() != nil && request.GetMinMembersInParts() == 0 {
 		return errors.New("the source returned member_blocks, although min_members_in_parts is 0")
 	}
-	prepared.FromHeight = scope.FromHeight
-	return checkProvenEvents(&prepared.Scope, response.GetProvenMembers(), requiredPositions)
+	scope.ThroughHeight = prepared.ThroughHeight
+	prepared.Scope = scope
+	return checkProvenEvents(&prepared, response.GetProvenMembers(), requiredPositions)
 }
 
 func isSourceBusyOrBehind(err error) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wuyan-lending/bcr/claim"
 	"github.com/wuyan-lending/bcr/client"
 	"github.com/wuyan-lending/bcr/internal/ops/devnet"
 	"github.com/wuyan-lending/bcr/internal/source/simulated"
@@ -86,10 +87,9 @@ func (s delayedSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareC
 	return s.omittingSource.PrepareClaim(ctx, request)
 }
 
-func TestClaimHistoryChecksAnEventProvenDuringTheSourceCall(t *testing.T) {
-	t.Parallel()
-	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1})
-	// Whoever sees a signed claim can have it sealed, so a refusal by the registry would come too late.
+// newAccountThatMustNotSubmit fails t at any claim that it sends. Whoever sees a signed claim can have it sealed, so a refusal by the
+// registry would come too late.
+func newAccountThatMustNotSubmit(t *testing.T, cluster *devnet.Cluster) *client.Account {
 	forbidSubmissions := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			assert.IsNotType(t, &bcrv1.SubmitClaimRequest{}, request.Any())
@@ -97,7 +97,13 @@ func TestClaimHistoryChecksAnEventProvenDuringTheSourceCall(t *testing.T) {
 		}
 	})
 	registry := newClient(t, client.Config{ReplicaURLs: cluster.ListClientURLs(), Interceptors: []connect.Interceptor{forbidSubmissions}})
-	account := client.NewAccount(registry, devnettest.LoadFundedKey(t, cluster))
+	return client.NewAccount(registry, devnettest.LoadFundedKey(t, cluster))
+}
+
+func TestClaimHistoryChecksAnEventProvenDuringTheSourceCall(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1})
+	account := newAccountThatMustNotSubmit(t, cluster)
 	sources, sourcesErr := client.NewSources([]string{cluster.SourceURL}, "")
 	builtin, policyErr := policy.GetBuiltin(policy.NeverLiquidated)
 	require.NoError(t, cmp.Or(sourcesErr, policyErr))
@@ -113,4 +119,36 @@ func TestClaimHistoryChecksAnEventProvenDuringTheSourceCall(t *testing.T) {
 	seals, err := account.ClaimHistory(t.Context(), source, client.History{Wallet: liquidatedWallet, Filter: builtin.Filter, Bond: 20})
 	require.ErrorContains(t, err, "which the registry already holds")
 	require.Empty(t, seals)
+}
+
+// emptyRootSource proves every member, but returns the count and the root of a claim without members.
+type emptyRootSource struct {
+	bcrv1connect.SourceServiceClient
+}
+
+func (s emptyRootSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
+	response, err := s.SourceServiceClient.PrepareClaim(ctx, request)
+	if err == nil {
+		response.Claim.MemberCount, response.Claim.MembersRoot = 0, claim.EmptyMembersRoot.Hex()
+	}
+	return response, err
+}
+
+func TestClaimHistorySignsNoRootThatOmitsAProvenEvent(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Config{ReplicaCount: 1})
+	account := client.NewAccount(devnettest.NewClient(t, cluster), devnettest.LoadFundedKey(t, cluster))
+	sources, sourcesErr := client.NewSources([]string{cluster.SourceURL}, "")
+	builtin, policyErr := policy.GetBuiltin(policy.NeverLiquidated)
+	require.NoError(t, cmp.Or(sourcesErr, policyErr))
+	history := client.History{Wallet: liquidatedWallet, Filter: builtin.Filter, Bond: 10}
+	_, err := account.ClaimHistory(t.Context(), sources[0], history)
+	require.NoError(t, err)
+
+	history.Bond = 20
+	_, err = newAccountThatMustNotSubmit(t, cluster).ClaimHistory(t.Context(), emptyRootSource{sources[0]}, history)
+	require.ErrorContains(t, err, "the claim was not signed")
+	seals, err := account.ClaimHistory(t.Context(), client.NewSourceSet(emptyRootSource{sources[0]}, sources[0]), history)
+	require.NoError(t, err, "the second source is honest")
+	require.Len(t, seals, 1)
 }

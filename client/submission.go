@@ -77,7 +77,7 @@ func (c *Client) submitUnlessUnfrozen(ctx context.Context, prepared *submission,
 // checkResend returns an error if the claim is not sealed, and omits an event that was proven after its signature. No error
 // is conclusive, because an earlier attempt may still be in flight.
 func (c *Client) checkResend(ctx context.Context, prepared *submission) error {
-	hasOmission, err := c.detectOmission(ctx, &prepared.statement.Scope, prepared.provenMembers)
+	hasOmission, err := c.detectOmission(ctx, &prepared.statement, prepared.provenMembers)
 	if hasOmission {
 		_, err = c.GetClaim(ctx, &bcrv1.GetClaimRequest{ClaimId: prepared.statement.ID().Hex()})
 		if apierror.ReasonOf(err) == apierror.NotFound {
