@@ -166,8 +166,13 @@ func (l *claimLoader) loadClaim(sequence Sequence) (storedClaim, error) {
 // loadSettlement returns loaded with its settlement, if it has one.
 func (l *claimLoader) loadSettlement(loaded storedClaim) (storedClaim, error) {
 	sequence := loaded.sequence
-	if terms := l.recentClaims.FindTerms(sequence); terms != nil && !terms.IsSettled {
+	switch terms := l.recentClaims.FindTerms(sequence); {
+	case terms != nil && !terms.IsSettled:
 		return loaded, nil
+	case terms != nil && terms.IsRefuted:
+		// A refutation has a key of its own. A get stops at the memtable, whereas a seek reads every level.
+		loaded.settlement, loaded.settledWith = new(registrypb.Settlement), claimlog.Range{First: sequence, Last: sequence}
+		return loaded, l.tables.RequireMessage(settlementtable.MakeKey(loaded.settledWith), loaded.settlement)
 	}
 	key, value, err := l.settlements.SeekKey(keyspace.SettlementTable.MakeKey(uint64(sequence)))
 	if key == nil || err != nil || settlementtable.DecodeKey(key).First > sequence {
@@ -222,7 +227,7 @@ func (r *reader) scanRecords(fromSequence Sequence, maxCount int, visit func(seq
 
 func (c storedClaim) getTerms() recentclaims.Terms {
 	terms := recentclaims.Terms{
-		Account: getAccount(c.record), IsInSeries: c.isInSeries(), IsSettled: c.settlement != nil,
+		Account: getAccount(c.record), IsInSeries: c.isInSeries(), IsSettled: c.settlement != nil, IsRefuted: c.getStatus() == statusRefuted,
 		Bond: c.record.GetBond(), WindowMs: c.record.GetWindowMs(), SealIndex: getSealIndex(c.record),
 	}
 	if subject := getSubject(c.record); subject != nil {

@@ -36,7 +36,7 @@ func (t *transaction) settleClaims(settlement *registrypb.Settlement, first Sequ
 	for i := range claims {
 		open, sequence := &claims[i], first+Sequence(i)
 		if recent := t.recentClaims.FindTerms(sequence); recent != nil {
-			recent.IsSettled = true
+			recent.IsSettled, recent.IsRefuted = true, settlement.GetStatus() == statusRefuted
 		}
 		if open.HasSubject && settlement.GetStatus() == statusFinal {
 			t.maxFinalSequence = max(t.maxFinalSequence, sequence)

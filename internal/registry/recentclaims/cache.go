@@ -20,10 +20,10 @@ const (
 type Terms struct {
 	Account common.Address
 	// HasSubject reports that WalletSlots is set.
-	HasSubject, IsInSeries, IsSettled bool
-	WalletSlots                       walletversions.Slots
-	Bond, WindowMs                    uint64
-	SealIndex                         statemachine.CommitIndex
+	HasSubject, IsInSeries, IsSettled, IsRefuted bool
+	WalletSlots                                  walletversions.Slots
+	Bond, WindowMs                               uint64
+	SealIndex                                    statemachine.CommitIndex
 	// WindowStartMs is set only in a Cache, once a tick has started the window.
 	WindowStartMs statemachine.ClockReading
 }
