@@ -70,6 +70,15 @@ func decodeProof(packed []byte, message *bcrv1.EventProof) (ledger.EventProof, e
 	return ledger.EventProofFromProto(message)
 }
 
+// decodeEntryProof returns the proof of omission, which is that of the current entry.
+func (t *transaction) decodeEntryProof(omission *registrypb.Omission) (*ledger.EventProof, error) {
+	if t.verified != nil {
+		return &t.verified.proof, nil
+	}
+	proof, err := decodeProof(omission.GetPackedProof(), omission.GetProof())
+	return &proof, err
+}
+
 // describeOmission returns the API form of the proof in settlement, or nil if it has none.
 func describeOmission(settlement *registrypb.Settlement) *bcrv1.EventProof {
 	if len(settlement.GetPackedOmission()) == 0 {
@@ -225,36 +234,39 @@ func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedC
 
 // verifyOmission checks that the event of omission is in the scope of target, is attested, and is no member unless
 // the positions are evicted.
-func (r *reader) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
-	if err := r.settings.CheckNotFrozen(); err != nil {
+func (t *transaction) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
+	if err := t.settings.CheckNotFrozen(); err != nil {
 		return nil, err
 	}
-	proof, err := decodeProof(omission.GetPackedProof(), omission.GetProof())
+	proof, err := t.decodeEntryProof(omission)
 	if err != nil {
 		return nil, err
 	}
 	record := target.record
-	if r.settings.IsRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
+	if t.settings.IsRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
 		return nil, apierror.New(apierror.InvalidProof, "event height %d is above the last good height of attestor epoch %d",
 			proof.Event.Height, record.GetAttestorEpoch())
 	}
-	filter, err := r.GetFilter(record.GetFilterId())
+	filter, err := t.GetFilter(record.GetFilterId())
 	if err != nil {
 		return nil, err
 	}
 	var members sealcodec.Positions
-	if record.GetMemberCount() > 0 && !r.hasEvictedPositions(target) {
-		if members, err = r.getClaimValue(claimlog.Positions, target.sequence); err != nil {
+	if record.GetMemberCount() > 0 && !t.hasEvictedPositions(target) {
+		if members, err = t.getClaimValue(claimlog.Positions, target.sequence); err != nil {
 			return nil, err
 		}
 	}
 	if !members.Contains(proof.Event.Position) {
 		members = nil // Only the refusal of a member needs all of them, for its index.
 	}
-	checkpoint, err := r.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
+	checkpoint, err := t.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
 	if err != nil {
 		return nil, err
 	}
-	scope := getScope(record, r.settings.Source.ID, filter)
-	return &proof, scope.VerifyOmission(r.settings.Source, checkpoint, members.Decompress(), &proof)
+	scope := getScope(record, t.settings.Source.ID, filter)
+	if t.verified != nil && t.verified.checkpoint == checkpoint {
+		return proof, scope.CheckOmission(members.Decompress(), &proof.Event)
+	}
+	return proof, scope.VerifyOmission(t.settings.Source, checkpoint, members.Decompress(), proof)
 }

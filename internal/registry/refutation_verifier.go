@@ -1,0 +1,100 @@
+package registry
+
+import (
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
+	"github.com/wuyan-lending/bcr/internal/registry/registrypb"
+	"github.com/wuyan-lending/bcr/ledger"
+)
+
+// minVerifiedRefutationCount is the number of the refutations in one Apply from which they pay for waking another thread.
+const minVerifiedRefutationCount = 8
+
+// verifiedRefutation is a decoded command whose proof is valid under checkpoint. That fact holds in every state.
+type verifiedRefutation struct {
+	command    *registrypb.Command
+	proof      ledger.EventProof
+	checkpoint ledger.Checkpoint
+}
+
+// refutationVerifier decodes and hashes the refutations of one Apply on another goroutine, ahead of the writer. It changes only the cost of
+// an entry, never its result: the writer does not wait for it, makes all checks of the state itself, and verifies every other proof.
+type refutationVerifier struct {
+	// verified has an element for each entry, which stays nil if the proof is invalid or was skipped.
+	verified []atomic.Pointer[verifiedRefutation]
+	// writerIndex is that of the entry that the writer has reached.
+	writerIndex atomic.Int64
+}
+
+func isRefutation(command []byte) bool {
+	const refutationFieldNumber = 2
+	return len(command) > 0 && uint64(command[0]) == protowire.EncodeTag(refutationFieldNumber, protowire.BytesType)
+}
+
+// startRefutationVerifier returns nil if entries has few refutations. view precedes entries. The caller must call stop.
+func startRefutationVerifier(view *View, entries []statemachine.Entry) *refutationVerifier {
+	var commands [][]byte
+	var indexes []int
+	for i := range entries {
+		if isRefutation(entries[i].Command) {
+			commands, indexes = append(commands, entries[i].Command), append(indexes, i)
+		}
+	}
+	if len(indexes) < minVerifiedRefutationCount {
+		return nil
+	}
+	verifier := &refutationVerifier{verified: make([]atomic.Pointer[verifiedRefutation], len(entries))}
+	view.Retain()
+	go func() {
+		defer view.Release()
+		for i, index := range indexes {
+			// The writer would overtake the work on its next entry.
+			if int64(index) > verifier.writerIndex.Load()+1 {
+				verifier.verified[index].Store(view.verifyRefutation(commands[i]))
+			}
+		}
+	}()
+	return verifier
+}
+
+// takeResult tells v, which may be nil, that the writer has reached the entry at index. It returns that entry's result, or nil.
+func (v *refutationVerifier) takeResult(index int) *verifiedRefutation {
+	if v == nil {
+		return nil
+	}
+	v.writerIndex.Store(int64(index))
+	return v.verified[index].Swap(nil)
+}
+
+// stop makes v, which may be nil, skip the remaining entries.
+func (v *refutationVerifier) stop() {
+	if v != nil {
+		v.writerIndex.Store(int64(len(v.verified)))
+	}
+}
+
+// verifyRefutation returns nil unless v has the claim of the refutation in encoded, and the proof is valid under that claim's checkpoint.
+// The writer repeats whatever fails here, and reports the error.
+func (v *View) verifyRefutation(encoded []byte) *verifiedRefutation {
+	command, err := decodeCommand(encoded)
+	if err != nil {
+		return nil
+	}
+	omission, verified := command.GetRefutation(), &verifiedRefutation{command: command}
+	target, err := v.findSealedClaim(common.BytesToHash(omission.GetClaimId()), 1)
+	if target.sequence == 0 || err != nil {
+		return nil
+	}
+	if verified.proof, err = decodeProof(omission.GetPackedProof(), omission.GetProof()); err != nil {
+		return nil
+	}
+	verified.checkpoint, err = v.loadCheckpoint(target.record.GetAttestorEpoch(), target.record.GetCheckpointHeight())
+	if err != nil || verified.proof.Verify(v.settings.Source, verified.checkpoint) != nil {
+		return nil
+	}
+	return verified
+}
