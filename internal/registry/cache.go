@@ -36,9 +36,22 @@ type writerCache struct {
 	provenEvents registrypb.ProvenEvents
 }
 
-// pendingIDs has the sequence of each claim that the index may still lack, by its claimlog.HashID: first those of the current transaction,
-// and then those of the previous one.
-type pendingIDs [2]map[uint64]Sequence
+// minPendingIDCount is the size of a generation of pendingIDs, unless the index lags. It is small enough for the processor's cache.
+const minPendingIDCount = 1024
+
+// pendingIDs has the sequence of each claim that the index may still lack, by its claimlog.HashID, in two generations.
+type pendingIDs struct {
+	newer, older map[uint64]Sequence
+	// No sequence in older exceeds olderThrough.
+	olderThrough Sequence
+}
+
+// addClaim forgets older claims only if they are among those through indexedThrough.
+func (p *pendingIDs) addClaim(key uint64, sequence, indexedThrough Sequence) {
+	if p.newer[key] = sequence; len(p.newer) >= minPendingIDCount && p.olderThrough <= indexedThrough {
+		p.newer, p.older, p.olderThrough = make(map[uint64]Sequence, minPendingIDCount), p.newer, sequence
+	}
+}
 
 // sequenceMark is the claim count at a commit index.
 type sequenceMark struct {
@@ -55,9 +68,7 @@ func newWriterCache(initial *counters) *writerCache {
 	}
 }
 
-// recordCommit requires that the previous commit finishes before the next transaction.
 func (c *writerCache) recordCommit(committed *counters) {
-	c.pendingIDs = pendingIDs{make(map[uint64]Sequence, len(c.pendingIDs[0])), c.pendingIDs[0]}
 	if committed.LastSequence >= c.marks[len(c.marks)-1].lastSequence+claimsPerSequenceMark {
 		c.marks = append(c.marks[max(len(c.marks)-maxSequenceMarkCount, 0):], sequenceMark{committed.CommitIndex, committed.LastSequence})
 	}

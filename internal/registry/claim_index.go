@@ -41,7 +41,7 @@ func (r *reader) findSealResult(id common.Hash, first Sequence) (Result, error) 
 func (r *reader) findSealedClaim(id common.Hash, first Sequence) (storedClaim, error) {
 	key, last := claimlog.HashID(id), r.counters.LastSequence
 	if r.pendingIDs != nil {
-		last = max(r.pendingIDs[0][key], r.pendingIDs[1][key])
+		last = max(r.pendingIDs.newer[key], r.pendingIDs.older[key])
 	}
 	return r.findLastIndexedClaim(key, first, last, func(record *registrypb.Claim) bool { return getID(record) == id })
 }

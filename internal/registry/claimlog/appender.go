@@ -97,6 +97,9 @@ func (a *Appender) TakeBatch() (finish func()) {
 // GetLastBatch returns the batch that ends with the last claim before the latest TakeBatch.
 func (a *Appender) GetLastBatch() *Batch { return a.last }
 
+// GetWrittenSequence returns the last claim that the logs and the index are known to have.
+func (a *Appender) GetWrittenSequence() Sequence { return Sequence(a.writtenSequence.Load()) }
+
 // WaitForClaims returns once the claims through sequence, which AddClaim has had, are written.
 func (a *Appender) WaitForClaims(sequence Sequence) error {
 	if a.open != nil && uint64(sequence) > a.open.extents[Records].Last {
