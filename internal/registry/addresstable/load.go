@@ -19,6 +19,7 @@ func loadCache(config Config) (*cache, error) {
 		return nil, err
 	}
 	loaded := newCache(rowCount, config.MaxCacheSlotCount)
+	loaded.touchSlots()
 	var uncachedCount atomic.Int64
 	rowCount, err = scanBaseInParallel(config.Database, config.MaxCacheSlotCount, func(key, value []byte) error {
 		address, row, err := decodeBasePair(key, value)
@@ -35,6 +36,17 @@ func loadCache(config Config) (*cache, error) {
 	}
 	loaded.checkCrowding()
 	return loaded, err
+}
+
+// touchSlots makes each core take the page faults of its own part of the empty c. Random writes would make several cores clear the same huge page.
+func (c *cache) touchSlots() {
+	const slotsPerPart, slotsPerPage = 1 << 17, 64
+	_ = parallel.ForEach(context.Background(), (len(c.slots)+slotsPerPart-1)/slotsPerPart, func(part int) error { // Neither can fail.
+		for i := part * slotsPerPart; i < min((part+1)*slotsPerPart, len(c.slots)); i += slotsPerPage {
+			c.slots[i].header.Store(0)
+		}
+		return nil
+	})
 }
 
 // scanBaseInParallel returns the number of rows that it has visited. Those are all rows unless it exceeds maxCount.
