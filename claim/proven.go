@@ -63,28 +63,27 @@ func (p ProvenMembers) GetMembersSize() int {
 }
 
 // ListPositions returns the positions of the members in p. It verifies nothing.
-func (p ProvenMembers) ListPositions() ([]ledger.Position, error) {
-	return evaluateMembers(p, Members.ListPositions)
+func (p ProvenMembers) ListPositions() (positions []ledger.Position, err error) {
+	err = p.UseMembers(func(members Members) error {
+		positions, err = members.ListPositions()
+		return err
+	})
+	return positions, err
 }
 
-// ComputeRoot returns the root of the members in p. It verifies nothing.
-func (p ProvenMembers) ComputeRoot() (common.Hash, error) {
-	return evaluateMembers(p, Members.ComputeRoot)
-}
-
-// evaluateMembers calls evaluate with the members in p, which are valid only during that call.
-func evaluateMembers[Result any](p ProvenMembers, evaluate func(Members) (Result, error)) (result Result, _ error) {
+// UseMembers calls use with the members in p, which are valid only during that call. It verifies nothing.
+func (p ProvenMembers) UseMembers(use func(Members) error) error {
 	if !p.IsCompressed() {
-		return evaluate(Members(p[min(countSize, len(p)):][:p.GetMembersSize()]))
+		return use(Members(p[min(countSize, len(p)):][:p.GetMembersSize()]))
 	}
 	body, _ := p.splitBody()
 	verifier := memberVerifiers.Get().(*memberVerifier) // Only its buffer is used.
 	defer memberVerifiers.Put(verifier)
 	members, err := bodycodec.AppendMembers(verifier.decompressed[:0], body)
 	if verifier.decompressed = members; err != nil {
-		return result, err
+		return err
 	}
-	return evaluate(members)
+	return use(members)
 }
 
 // readPacked reads the members of non-empty ProvenMembers in the packed form, and returns the bytes after them.
