@@ -137,3 +137,60 @@ their claims. It has still not run on separate machines, where `full-book` with 
 **Question.** [62 machines](whole-book-with-packs.md#a-market-crash) settled 58% of 20,000 claims a second while most were idle. What holds the watermarks there: the assignment, a watcher's 256 concurrent refutations, the
 delays of the other watchers, or the replicas? And does the throttle refuse claims that the watchers could have swept? One machine cannot say, because its processors are the limit at a lower rate. The smallest cluster that leaves each role
 half idle has 28 machines of 8 cores: 8 sources, 5 replicas, 4 gateways, 7 for watchers and 4 generators.
+
+The run had 32: one more gateway and generator, and two more for watchers, because a crash costs them more than the book. Each shard had one copy. The book had 400,000 claims, 240,062 of them false, offered at 20,000 a second,
+with packs on the replicas. e94937c1, which is only in the history, logs each attempt's steps, each assignment and the throttle's state, and makes the options below variables.
+
+### The limit
+
+**The proof from the source held the watermarks.** A watcher asked its first source, which stores the block in one case of eight. Otherwise that shard fetched the headers and the whole block from their owner, with a call for each, and
+hashed the block. Under a burst those calls took over 250 ms, so watchers asked further shards, which fetched the block again, until the sources refused requests. One source had 5,700 open files afterwards.
+The throttle then did what it should: refutations really took 6 s.
+
+| Steps of an assigned watcher's winning attempt: p50; p99 in ms | Run 6: before | Run 5: after |
+|---|---|---|
+| Wait for one of its 256 workers | 0; 545 | 0; 9 |
+| Read the claim | 23; 280 | 13; 205 |
+| Prove the omission | **124; 4,147** | 20; 66 |
+| Refute | 60; 486 | 54; 351 |
+| The leading watermark's lag at the busiest replica | 768; 6,198 | 450; 976 |
+| Seals that the throttle refused | 12,724 | 0 |
+| Sources: computing; sending, % | 34; 21 | 21; 8 |
+
+The trace showed two lesser faults. A relay assigned its whole message to one watcher, up to 1,737 claims, with those of other gateways. And a designated watcher, which subscribes to a replica directly, was
+assigned as much as a gateway with 60 watchers: the three had 14 to 30% of all claims, and then no workers for those that others had failed to refute.
+
+| Name | Change |
+|---|---|
+| P | A watcher first asks the shard that stores the block, and then the other sources as before. |
+| R | A relay's message ends with each part that the replica assigned to it, and assigns only that part. |
+| D | In a crash, a designated watcher is assigned nothing, unless its replica has no other subscriber. |
+| B | The replicas take turns every 256 sequences, not 4,096. Dropped: run 3 was no better than run 5, and replicas that disagree about a crash would leave claims unassigned. |
+
+These are all runs, in order. None had a wrong claim, verdict or balance. The rates are over the whole run, with its first second and its tail.
+
+| Run | Code | Claims a second | Refutations a second | Slowest, s | Sent for each | Median sweep, s | Worst share withheld from a source; replica, % |
+|---|---|---|---|---|---|---|---|
+| 1 | 51291f00 | 8,845 | 5,310 | **6.71** | 1.31 | 0.96 | 12; 40 |
+| 2 | With R and B | 11,431 | 6,860 | **2.61** | 1.19 | 0.84 | 30; 33 |
+| 3 | With P, R, D and B | 18,891 | 11,340 | 1.23 | 1.21 | 0.88 | 7; 21 |
+| 4 | With P | 15,517 | 9,310 | **2.27** | 1.31 | 0.78 | 42; 21 |
+| 5 | With P, R and D | 18,162 | 10,900 | 0.94 | 1.16 | 0.58 | 33; 23 |
+| 6 | 51291f00 | 11,368 | 6,820 | **6.33** | 1.26 | 1.01 | 13; 43 |
+| 7 | P, R and D as kept, on 39d071c7 | 16,207 | 9,730 | 1.40 | 1.15 | 1.04 | 47; 20 |
+| 8 | The same, and the leader is killed at 7 s | 11,450 | 6,870 | 1.53 | 1.18 | 0.65 | 29; 26 |
+| 9 | a4097f92 | 12,437 | 7,460 | **2.48** | 1.20 | 1.00 | 57; 19 |
+| 10 | a4097f92 | 17,535 | 10,520 | 1.37 | 1.20 | 1.09 | 41; 32 |
+
+Of the five runs with P, R and D and no fault, **three met all three targets**, run 7 missed 10,000 by 3%, and run 9 missed all three. D was not measured alone. Run 4 sealed the offered rate for 16 s, and then proofs took seconds;
+I infer that the host of the source that lost 42% had stalled. In runs 1, 6 and 9 a watcher's count was also over 5 s behind. In run 9 that was after the load, in the process of two watchers that had counted some claims twice, and I did not find the cause.
+
+### What stands in the way now
+
+1. **A shard with one copy on a slow host.** Every proof of its blocks needs it, and a watermark waits for the slowest proof. With a second copy the watcher asks the less busy one, and the other after 250 ms. That was not run.
+2. **Apply.** It was busy for 7 to 13 s of a run of 21 to 26 s on the faster replicas, and 16 to 21 s on the one or two slowest. Attempts there timed out, and some such replicas left service for a second.
+3. **A replica without subscribers assigns nothing.** By the code, subscribers leave one that is briefly out of service, and do not return. In runs 3 and 5, 13 and 15% of the claims had no assignment, and waited 400 ms for a designated watcher.
+   A second assigning replica would double the attempts. Gateways that return to their first replica would not cover one that is down. Neither was built.
+4. **The return of a killed leader.** In run 8 the rate stayed at about 11,000 from the crash on, and that replica served 12.9 s after it answered, against a target of 10.
+
+Wrong guesses: the throttle did not oscillate by itself, so it is unchanged, and so are a watcher's 256 workers and the backups' delays. One machine had hidden the cause, because its source was not divided.
