@@ -5463,7 +5463,7 @@ type StreamSweepResponse struct {
 	// The attestor epoch that the latest unfreeze started, or 0. An index of an earlier epoch may hold a
 	// false chain.
 	UnfreezeEpoch uint64 `protobuf:"varint,8,opt,name=unfreeze_epoch,json=unfreezeEpoch,proto3" json:"unfreeze_epoch,omitempty"`
-	// The last assigned_count records have not been sent to another subscriber of this replica. A watcher
+	// The last assigned_count records are assigned to no other subscriber of this replica. A watcher
 	// refutes those at once, and the others only after a delay.
 	AssignedCount uint32 `protobuf:"varint,9,opt,name=assigned_count,json=assignedCount,proto3" json:"assigned_count,omitempty"`
 	// Neither this response nor a later one uses a filter definition of an earlier response.
