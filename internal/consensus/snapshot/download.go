@@ -35,37 +35,34 @@ type Download struct {
 	initialAvailableBytes uint64
 	startTime             time.Time
 
-	// One goroutine reads the stream, and writes spool and the counters. Another writes state.
-	goroutines sync.WaitGroup
-	state      *io.PipeReader
-	spool      spool
+	// One goroutine reads the stream, and writes spool and the counters. It sets streamErr before it closes stateChunks, and
+	// discards the state once stateContext has ended.
+	goroutines   sync.WaitGroup
+	stateChunks  chan []byte
+	streamErr    error
+	stateContext context.Context
+	endState     context.CancelFunc
+	spool        spool
+	// unreadState is the rest of the chunk that Read took last.
+	unreadState []byte
 
 	receivedIndex, receivedBytes, sourceBacklogBytes atomic.Uint64
 	isStateRestored                                  atomic.Bool
 }
 
 func (d *Download) startReading(reader *bufio.Reader) {
-	var stateWriter *io.PipeWriter
-	d.state, stateWriter = io.Pipe()
 	d.receivedIndex.Store(d.offer.GetAppliedIndex())
-	stateChunks := make(chan []byte, queuedChunkCount)
-	var err error
+	d.stateChunks = make(chan []byte, queuedChunkCount)
+	d.stateContext, d.endState = context.WithCancel(d.ctx)
 	d.goroutines.Go(func() {
-		defer close(stateChunks)
-		for err == nil {
-			err = d.receiveChunk(reader, stateChunks)
+		defer close(d.stateChunks)
+		for d.streamErr == nil {
+			d.streamErr = d.receiveChunk(reader)
 		}
-	})
-	d.goroutines.Go(func() {
-		defer context.AfterFunc(d.ctx, func() { stateWriter.CloseWithError(d.ctx.Err()) })()
-		for chunk := range stateChunks {
-			_, _ = stateWriter.Write(chunk) // It fails only once the reader needs no more state.
-		}
-		stateWriter.CloseWithError(err)
 	})
 }
 
-func (d *Download) receiveChunk(reader *bufio.Reader, stateChunks chan<- []byte) error {
+func (d *Download) receiveChunk(reader *bufio.Reader) error {
 	chunk := &pb.SnapshotChunk{}
 	if err := (protodelim.UnmarshalOptions{MaxSize: maxChunkBytes}).UnmarshalFrom(reader, chunk); err != nil {
 		return err
@@ -77,7 +74,10 @@ func (d *Download) receiveChunk(reader *bufio.Reader, stateChunks chan<- []byte)
 	log := chunk.GetLog()
 	switch {
 	case log == nil:
-		stateChunks <- chunk.GetState()
+		select {
+		case d.stateChunks <- chunk.GetState():
+		case <-d.stateContext.Done():
+		}
 		return nil
 	case log.GetCompacted():
 		return errors.New(d.describeSlowCopy())
@@ -101,12 +101,25 @@ func (d *Download) checkRemainingSpace() error {
 }
 
 // Read returns the bytes that the source's WriteSnapshotFrom wrote.
-func (d *Download) Read(buffer []byte) (int, error) { return d.state.Read(buffer) }
+func (d *Download) Read(buffer []byte) (int, error) {
+	for len(d.unreadState) == 0 {
+		chunk, isOpen := <-d.stateChunks // The stream ends with ctx.
+		if err := d.stateContext.Err(); err != nil {
+			return 0, err
+		}
+		if d.unreadState = chunk; !isOpen {
+			return 0, d.streamErr
+		}
+	}
+	count := copy(buffer, d.unreadState)
+	d.unreadState = d.unreadState[count:]
+	return count, nil
+}
 
 // ReadLog ends the reading of the state. It returns the oldest received entries, or nil if none is left.
 func (d *Download) ReadLog() (*pb.LogChunk, error) {
 	d.isStateRestored.Store(true)
-	d.state.Close()
+	d.endState()
 	if d.ctx.Err() != nil {
 		return nil, nil // A long spool must not delay a shutdown.
 	}
@@ -136,7 +149,7 @@ func (d *Download) describeSlowCopy() string {
 // Close ends the stream and removes the spool.
 func (d *Download) Close() error {
 	d.stream.Close()
-	d.state.Close()
+	d.endState()
 	d.goroutines.Wait()
 	return d.receiver.fs.RemoveAll(d.receiver.directory)
 }
