@@ -242,3 +242,31 @@ Each pack was on a majority at its seal, so after a restart with an intact disk 
 
 `TestRestartedReplicaIsReadyWhileEveryWriteQueueIsFullAndEveryVoterLacksPacks` blocks the writes of three real stores and fills their queues. Before the change it failed with run 25's error in three runs of three. The rule itself is compared with a direct count for all 31,250
 combinations of six replicas and two packs. 120 seeds of the packs' simulation passed, and it catches an inventory that omits its missing packs.
+
+## What the crash costs at 65,000 claims a second
+
+**Question.** In run 24, through the archive, the rate fell from about 65,000 to 33,000 to 56,000 while the leader was down, and to 17,000 to 31,000 during its return. Does the pacing slow the log more than the deadline needs? Is the log's transfer the limit? Why are four replicas slower than five?
+
+The simulation offered 65,000 claims a second from 24,000 borrowers, on links of 350 MB/s, and kept the leader down for 13 s. Its entries are larger for each claim than the book's, so I tripled the retained log; otherwise the rows from 130,000 on took a snapshot. Each row is seed 1.
+
+| Apply, claims a second | The returning replica's share of that | It serves after, s | Mean of the 25 s from the crash | Lowest second |
+|---|---|---|---|---|
+| 98,000, as in the runs | 100% | 7.9 | 40,800 | 16,000 |
+| 130,000 | 100% | 7.9 | 51,500 | 20,000 |
+| 160,000 | 100% | 7.5 | 55,800 | 24,000 |
+| 200,000 | 100% | 7.1 | 60,500 | 30,000 |
+| 98,000 | 70% | **10.3** | 31,600 | 13,000 |
+| 130,000 | 70% | 8.6 | 40,000 | 17,000 |
+| 160,000 | 70% | 7.9 | 45,800 | 22,000 |
+| 200,000 | 70% | 8.1 | 54,800 | 27,000 |
+
+The first row has run 24's shape: 64,000 for five seconds, then 54,000, 37,000 and 25,000, and 16,000 to 34,000 until the replica serves.
+
+- **The pacing wastes little.** From the crash until the replica served, the log took 731,000 claims. It can apply 774,000 in those 7.9 s, and must also replay some. The other 5% are 0.7 s of the load.
+- **The transfer is no limit at that speed.** The replica had copied what it missed within about a second, and applied 92,000 to 98,000 in every second after the first. From 160,000 on, its last two seconds waited for the leader's link, at 128,000 a second, but the leader no longer throttled by then.
+- **Four replicas are not slower in the simulation.** The limit during an absence begins in the sixth second, once the missed log nears the budget. That accounts for run 24's fall to 33,000. The simulation has no processors, so it cannot show the cost of the fifth replica's reads moving to the others.
+
+So I changed nothing, and the faults that I had expected were not there. A deadline of 9 s would gain 1.5 s of the book's 41, but the runs served after 5.9 to 9.6 s with a deadline of 8. Spending the budget earlier admits no more claims in all, and the rows of 70% show
+that there is no margin for it. **Only a faster apply lowers the cost:** from 98,000 to 130,000 it falls from 9.3 s of the load to 5.2.
+
+One weakness remains. The budget uses the capacity that a replica showed with small batches, which was about 60% of the true one in the row of 200,000. An apply that gains mostly in large batches would therefore be throttled too early during the absence.

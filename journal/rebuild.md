@@ -31,6 +31,34 @@ It copies the state, and then serves as soon as a [majority has every pack](catc
 In a profile, the source and the receiver each needed 6.5 to 6.9 s, and an unbuffered pipe made them take turns. I therefore expected the queues to halve the time. They gain a tenth, at 260 MB/s, and nothing under load, where
 the p99 is worse. I infer that the shared cores are the limit, so the queues need a run on separate machines, as does the share of a link that a copy uses. The first run under load, before these, took 38.9 s.
 
+### The speed of the copy
+
+**Problem.** On [separate machines](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load) a copy used 170 MB/s of a link of 335 to 391, against a target of 70% of the spare link. I suspected the single stream, the checksums and the window. None of those was the limit:
+
+- The source read the new log before each 256 KiB of state. That read waits for its event loop, which is busy under load, and the state waited meanwhile.
+- One goroutine of the receiver decoded the stream, indexed the claims, compressed Pebble's tables and waited for each file's fsync. The tables were 56% of its CPU time, and the checksums under a tenth.
+
+A scratch test copied a state of 2M claims with evicted positions, 1,578 MB, over loopback TCP without TLS. A sleep of 1 ms stood for the event loop, whose real delay I did not measure. Each row adds one change. The rates are MB/s, in three alternating runs.
+
+| 16 quiet cores | The copy | Without the sleep | The receiver alone | The source alone |
+|---|---|---|---|---|
+| Before | 150, 155, 153 | 227, 244, 255 | 295, 249, 338 | 484, 390, 487 |
+| The log is read once in 20 ms | 262, 289, 219 | 255, 267, 180 | 328, 285, 269 | 519, 512, 451 |
+| Three goroutines write the tables | 304, 357, 255 | 278, 339, 271 | 476, 474, 383 | 501, 543, 476 |
+| Rejected: three goroutines scan the largest tables | 287, 378, 291 | 297, 359, 321 | 423, 525, 382 | 633, 770, 595 |
+
+| 4 cores of a busy machine | The copy | Without the sleep |
+|---|---|---|
+| The third row above | 220, 233, 225 | 231, 234, 189 |
+| The receiver reads its queue without a pipe (chosen) | 262, 272, 239 | 230, 254, 277 |
+| Rejected: and the concurrent scan | 281, 286, 302 | 273, 284, 273 |
+
+So the copy is about twice as fast here. The concurrent scan (dfa17c67) adds under a tenth, for a third more CPU time in the scan of a replica that serves. It would also make each checkpoint of the archive take three cores at once.
+The receiver now holds up to four tables of 32 MiB in memory.
+
+**What stands in the way.** The stream has the tables in key order, so each one runs at the speed of its slower end. The receiver indexes claim records at about 280 MB/s on one goroutine, and the source scans the wallet table at 226. They are half of the bytes.
+The separate machines take two to three times as long to apply a claim, so these two may stay below their link there. The share of a link was not measured again.
+
 ## A replica that was away
 
 | Option | Outcome |
