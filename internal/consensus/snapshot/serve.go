@@ -29,7 +29,7 @@ const (
 	stateChunkBytes = 256 << 10
 	// queuedChunkCount lets the source's reads, the link and the receiver's writes overlap. See journal/rebuild.md.
 	queuedChunkCount = 32
-	// logPollInterval separates the chunks of entries that follow the end of the state.
+	// logPollInterval separates the reads of the log. Each waits for the source's event loop, and the state waits meanwhile.
 	logPollInterval = 20 * time.Millisecond
 )
 
@@ -61,9 +61,11 @@ type sender struct {
 	stream    io.Writer
 	readLog   ReadLogFunc
 	sentIndex uint64
+	// pollTime is when the last read had no entries left.
+	pollTime time.Time
 }
 
-// sendState sends the newly committed entries before each chunk.
+// sendState sends the newly committed entries before the first chunk in each logPollInterval.
 func (s *sender) sendState(ctx context.Context, machine statemachine.StateMachine, base []byte) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -80,7 +82,10 @@ func (s *sender) sendState(ctx context.Context, machine statemachine.StateMachin
 		if sendErr != nil {
 			continue // The state must be released before the call returns.
 		}
-		if sendErr = s.sendNewEntries(); sendErr == nil {
+		if time.Since(s.pollTime) >= logPollInterval {
+			sendErr = s.sendNewEntries()
+		}
+		if sendErr == nil {
 			_, sendErr = protodelim.MarshalTo(s.stream, &pb.SnapshotChunk{State: chunk})
 		}
 		if sendErr != nil {
@@ -128,6 +133,7 @@ func (s *sender) sendNewEntries() error {
 			return fmt.Errorf("the copy is slower than the writes: the log after index %d is compacted", s.sentIndex)
 		}
 		if s.sentIndex += uint64(len(chunk.GetEntries())); chunk.GetRemainingBytes() == 0 {
+			s.pollTime = time.Now()
 			return nil
 		}
 	}
