@@ -10,10 +10,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/wuyan-lending/bcr/internal/consensus/statemachine"
 	"github.com/wuyan-lending/bcr/internal/registry/claimlog"
 	"github.com/wuyan-lending/bcr/internal/registry/keyspace"
@@ -22,7 +18,9 @@ import (
 	"github.com/wuyan-lending/bcr/internal/registry/statedir"
 )
 
-const targetTableBytes = 64 << 20
+// claimsPerScan have a few MB in each table that keyspace.DivideRange divides. One goroutine reads those at less than half the speed of the
+// claim files. See journal/rebuild.md.
+const claimsPerScan = 8192
 
 // WriteSnapshot writes all of the newest state to writer.
 func (s *Store) WriteSnapshot(writer io.Writer) error { return s.WriteSnapshotFrom(writer, nil) }
@@ -48,9 +46,11 @@ func (v *View) scanState(lower []byte, omitted claimlog.Extents, visit snapshots
 	}
 	omitted[claimlog.Positions].Last = max(omitted[claimlog.Positions].Last, uint64(v.GetEvictedThrough()))
 	scanPebbleBefore := func(end keyspace.Table) error {
-		start := lower
+		bounds := keyspace.DivideRange(lower, end.MakeKey(), uint64(v.LastSequence())/claimsPerScan+1, uint64(v.CommitIndex()))
 		lower = end.MakeUpperBound()
-		return v.tables.ScanRange(start, end.MakeKey(), func(key, value []byte) (bool, error) { return true, visitChecked(key, value) })
+		return snapshotstream.ScanConcurrently(len(bounds)-1, func(i int, visit snapshotstream.Visitor) error {
+			return v.tables.ScanRange(bounds[i], bounds[i+1], func(key, value []byte) (bool, error) { return true, visit(key, value) })
+		}, visitChecked)
 	}
 	err := scanPebbleBefore(keyspace.AddressTable)
 	if err == nil {
@@ -104,6 +104,7 @@ func (s *Store) RestoreSnapshot(reader io.Reader) error {
 
 // fillDatabase durably writes the pairs that scan visits into the empty database, and opens its address table.
 func (b *stateBuilder) fillDatabase(scan func(snapshotstream.Visitor) error) error {
+	b.tables.database = b.database
 	err := scan(b.addPair)
 	if b.merger != nil {
 		if b.merger.Close(); err == nil && !b.isMerged {
@@ -113,19 +114,18 @@ func (b *stateBuilder) fillDatabase(scan func(snapshotstream.Visitor) error) err
 	if err == nil {
 		err = b.finishLogs()
 	}
-	if err := errors.Join(err, b.finishTable()); err != nil {
+	if err := errors.Join(err, b.tables.finishTables()); err != nil {
 		return err
 	}
 	db := b.database
-	err = db.pebble.Ingest(context.Background(), b.paths)
+	err = db.pebble.Ingest(context.Background(), b.tables.paths)
 	if err := cmp.Or(db.CheckHealth(), err); err != nil {
 		return err
 	}
 	return db.openAddressTable()
 }
 
-// stateBuilder writes pairs to the claim files and to table files, which Pebble ingests without compacting them. The pairs of
-// each log ascend, and so do all the others.
+// stateBuilder writes pairs to the claim files and to table files. The pairs of each log ascend, and so do all the others.
 type stateBuilder struct {
 	database *database
 	// previous is the state that the snapshot replaces, or nil.
@@ -133,11 +133,8 @@ type stateBuilder struct {
 	// merger is nil unless previous is the snapshot's base. isMerged is set by the last pair.
 	merger   *statedelta.Merger
 	isMerged bool
-	paths    []string
-	// writer is nil between tables.
-	writer     *sstable.Writer
-	tableBytes int
-	lastKey    []byte
+	tables   tableBuilder
+	lastKey  []byte
 	// counters is that of the snapshot, whose key precedes keyspace.LoggedTables.
 	counters counters
 	extents  claimlog.Extents
@@ -168,28 +165,7 @@ func (b *stateBuilder) addTablePair(key, value []byte) error {
 		// A crash discards the whole generation, so the index may merge every claim.
 		b.database.claims.Index.SetDurableSequence(uint64(b.counters.LastSequence))
 	}
-	return b.addPebblePair(key, value)
-}
-
-func (b *stateBuilder) addPebblePair(key, value []byte) error {
-	if b.writer == nil {
-		options := b.database.options
-		path := options.FS.PathJoin(b.database.directory, fmt.Sprintf("restore-%d", len(b.paths)))
-		file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		b.paths = append(b.paths, path)
-		b.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
-			options.MakeWriterOptions(len(options.Levels)-1, b.database.pebble.TableFormat()))
-	}
-	if err := b.writer.Set(key, value); err != nil {
-		return err
-	}
-	if b.tableBytes += len(key) + len(value); b.tableBytes < targetTableBytes {
-		return nil
-	}
-	return b.finishTable()
+	return b.tables.addPair(key, value)
 }
 
 func (b *stateBuilder) addLoggedPair(kind claimlog.Kind, key, value []byte) error {
@@ -216,14 +192,5 @@ func (b *stateBuilder) finishLogs() error {
 			}
 		}
 	}
-	return cmp.Or(b.database.claims.Sync(), b.addPebblePair(keyspace.ExtentsTable.MakeKey(), keyspace.EncodeFixed(&b.extents)))
-}
-
-// finishTable syncs and closes the current table, if there is one.
-func (b *stateBuilder) finishTable() error {
-	writer := b.writer
-	if b.writer, b.tableBytes = nil, 0; writer == nil {
-		return nil
-	}
-	return errors.Join(writer.Close(), b.database.CheckHealth())
+	return cmp.Or(b.database.claims.Sync(), b.tables.addPair(keyspace.ExtentsTable.MakeKey(), keyspace.EncodeFixed(&b.extents)))
 }

@@ -68,7 +68,7 @@ func Write(writer io.Writer, formatVersion uint32, scan func(Visitor) error) err
 				return err
 			}
 		}
-		frame = protowire.AppendBytes(protowire.AppendBytes(frame, key), value)
+		frame = Pairs(frame).Append(key, value)
 		return nil
 	})
 	if err != nil {
@@ -116,14 +116,23 @@ func ReadPairs(reader io.Reader, visit Visitor) error {
 		if size == 0 {
 			return nil
 		}
-		if err := decodePairs(payload, visit); err != nil {
+		if err := Pairs(payload).Visit(visit); err != nil {
 			return fmt.Errorf("frame %d: %w", frameIndex, err)
 		}
 	}
 }
 
-func decodePairs(payload []byte, visit Visitor) error {
-	for len(payload) > 0 {
+// Pairs is the payload of a frame.
+type Pairs []byte
+
+// Append returns p with a copy of a further pair.
+func (p Pairs) Append(key, value []byte) Pairs {
+	return protowire.AppendBytes(protowire.AppendBytes(p, key), value)
+}
+
+// Visit visits each pair in order.
+func (p Pairs) Visit(visit Visitor) error {
+	for payload := []byte(p); len(payload) > 0; {
 		key, keySize := protowire.ConsumeBytes(payload)
 		if len(key) == 0 {
 			return errors.New("key is empty or truncated")
