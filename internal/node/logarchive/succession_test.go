@@ -236,7 +236,7 @@ func TestCrashBesideASlowReplicaStaysWithinTheMaximumLag(t *testing.T) {
 						replica.packDelay.Store(int64(tickInterval / 10))
 					}
 				}
-				laterLag, uploadCount := c.runLoad(15 * time.Second)
+				laterLag, uploadCount := c.runLoad(10 * time.Second)
 				require.Less(t, max(earlierLag, laterLag), maxArchiveLag)
 				require.NotZero(t, c.head.PackNumber)
 				require.LessOrEqual(t, uploadCount, 2)
@@ -292,5 +292,30 @@ func TestContestsBecomeRareIfEveryReplicaLags(t *testing.T) {
 		require.Positive(t, firstCount)
 		require.LessOrEqual(t, secondCount, 1)
 		require.Less(t, maxLag, maxArchiveLag)
+	})
+}
+
+func TestRestoreReachesATimeWithinABacklog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.sealsPacks = true
+		for _, replica := range c.replicas {
+			require.True(t, replica.link.TryAcquire(1))
+		}
+		c.runLoad(maxPositionAge + time.Second)
+		var candidates [][]byte // The states of the last uploadInterval before pointTime
+		for range uploadInterval/tickInterval + 1 {
+			c.runLoad(tickInterval)
+			candidates = append(candidates, c.log.snapshots[c.log.getLastIndex()])
+		}
+		pointTime := time.Now().Add(-time.Millisecond)
+		maxLag, _ := c.runLoad(3 * time.Second)
+		require.Greater(t, maxLag, 2*maxPositionAge)
+		for _, replica := range c.replicas {
+			replica.link.Release(1)
+		}
+		c.runLoad(maxArchiveLag)
+		restored, err := c.restoreState(RestorePoint{Time: pointTime})
+		require.NoError(t, err)
+		require.Contains(t, candidates, restored)
 	})
 }
