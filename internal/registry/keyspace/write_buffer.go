@@ -52,6 +52,12 @@ type WriteBuffer struct {
 	isCommitted atomic.Bool
 }
 
+func makeSortKey(key []byte) uint64 {
+	var sortKey [NumberSize]byte
+	copy(sortKey[:], key[1:])
+	return binary.BigEndian.Uint64(sortKey[:])
+}
+
 // AddWrite copies key and value. A range deletion must lie within one table.
 func (b *WriteBuffer) AddWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	target := &b.tables[key[0]]
@@ -61,11 +67,9 @@ func (b *WriteBuffer) AddWrite(kind pebble.InternalKeyKind, key, value []byte) {
 			return earlier.kind != kind && bytes.Compare(key, b.getKey(earlier)) <= 0 && bytes.Compare(b.getKey(earlier), value) < 0
 		})
 	}
-	var sortKey [NumberSize]byte
-	copy(sortKey[:], key[1:])
 	keyStart := len(b.content)
 	b.content = append(append(b.content, key...), value...)
-	target.writes = append(target.writes, write{binary.BigEndian.Uint64(sortKey[:]), keyStart, keyStart + len(key), len(b.content), kind})
+	target.writes = append(target.writes, write{makeSortKey(key), keyStart, keyStart + len(key), len(b.content), kind})
 }
 
 // CountWrites returns the number of the writes to all tables.
@@ -78,11 +82,39 @@ func (b *WriteBuffer) CountWrites() (count int) {
 
 // Get implements Source.
 func (b *WriteBuffer) Get(key []byte) ([]byte, io.Closer, error) {
+	owner := b
+	last, isKnown := b.findLastWrite(key)
+	if isKnown && last == nil && b.Previous != nil && !b.Previous.isCommitted.Load() {
+		owner = b.Previous
+		last, isKnown = owner.findLastWrite(key)
+	}
+	switch {
+	case isKnown && last == nil:
+		return b.Database.Get(key)
+	case isKnown && last.kind == pebble.InternalKeyKindSet:
+		return owner.content[last.valueStart:last.end], io.NopCloser(nil), nil
+	}
 	source, err := b.prepareRead(Table(key[0]))
 	if err != nil {
 		return nil, nil, err
 	}
 	return source.Get(key)
+}
+
+// findLastWrite returns the last write to key, or nil. Without isKnown, it has met a range deletion or its limit first. A short search
+// costs less than indexing the table, which copies every value.
+func (b *WriteBuffer) findLastWrite(key []byte) (_ *write, isKnown bool) {
+	const maxSearchedCount = 1024
+	writes, sortKey := b.tables[key[0]].writes, makeSortKey(key)
+	for i := len(writes) - 1; i >= 0; i-- {
+		switch next := &writes[i]; {
+		case next.kind == pebble.InternalKeyKindRangeDelete || len(writes)-i > maxSearchedCount:
+			return nil, false
+		case next.sortKey == sortKey && bytes.Equal(b.getKey(*next), key):
+			return next, true
+		}
+	}
+	return nil, true
 }
 
 // NewIter implements Source. The caller must read only the table of options.LowerBound.

@@ -66,6 +66,23 @@ func TestWriteBufferAppliesWritesInProgramOrder(t *testing.T) {
 				target := tables.Draw(t, "table")
 				require.Equal(t, expected[target], readTable(t, buffer, target))
 			},
+			"get": func(t *rapid.T) {
+				key := drawKey(t)
+				value, closer, err := buffer.Get(key)
+				expectedValue, exists := expected[Table(key[0])][string(key)]
+				if !exists {
+					require.ErrorIs(t, err, pebble.ErrNotFound)
+					return
+				}
+				require.NoError(t, err)
+				require.Equal(t, expectedValue, string(value))
+				require.NoError(t, closer.Close())
+			},
+			"exceed the search of a get": func(t *rapid.T) {
+				for key := drawKey(t); buffer.CountWrites() < 1100; delete(expected[Table(key[0])], string(key)) {
+					buffer.AddWrite(pebble.InternalKeyKindDelete, key, nil)
+				}
+			},
 			"finish the commit": finishCommit,
 			"start a commit": func(t *rapid.T) {
 				finishCommit(t)
