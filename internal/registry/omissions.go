@@ -19,7 +19,7 @@ import (
 func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, error) {
 	loader := t.newClaimLoader()
 	defer loader.closeCursors()
-	target, err := loader.loadOmissionTarget(omission)
+	target, err := t.loadOmissionTarget(loader, omission)
 	if err != nil {
 		return Result{}, err
 	}
@@ -38,7 +38,11 @@ func (t *transaction) applyRefutation(omission *registrypb.Omission) (Result, er
 		return Result{}, err
 	}
 	settlement := &registrypb.Settlement{Status: statusRefuted, DeadlineClockMs: uint64(deadline), Payee: omission.GetPayee()}
-	t.setOmission(settlement, proof)
+	if packed := omission.GetPackedProof(); len(packed) > 0 && t.followsRules(5) {
+		settlement.PackedOmission = packed // A proof has only one packed form.
+	} else {
+		t.setOmission(settlement, proof)
+	}
 	if err := t.settleClaim(settlement, target); err != nil {
 		return Result{}, err
 	}
@@ -70,11 +74,7 @@ func decodeProof(packed []byte, message *bcrv1.EventProof) (ledger.EventProof, e
 	return ledger.EventProofFromProto(message)
 }
 
-// decodeEntryProof returns the proof of omission, which is that of the current entry.
-func (t *transaction) decodeEntryProof(omission *registrypb.Omission) (*ledger.EventProof, error) {
-	if t.verified != nil {
-		return &t.verified.proof, nil
-	}
+func decodeOmissionProof(omission *registrypb.Omission) (*ledger.EventProof, error) {
 	proof, err := decodeProof(omission.GetPackedProof(), omission.GetProof())
 	return &proof, err
 }
@@ -123,7 +123,7 @@ func answerLateRefutation(target storedClaim, omission *registrypb.Omission) (Re
 func (t *transaction) applyEvidence(omission *registrypb.Omission) (Result, error) {
 	loader := t.newClaimLoader()
 	defer loader.closeCursors()
-	target, err := loader.loadOmissionTarget(omission)
+	target, err := t.loadOmissionTarget(loader, omission)
 	if err != nil {
 		return Result{}, err
 	}
@@ -220,53 +220,62 @@ func (c storedClaim) isCoverage() bool {
 	return c.getStatus() == statusFinal && !c.settlement.GetHasLateEvidence()
 }
 
-func (l *claimLoader) loadOmissionTarget(omission *registrypb.Omission) (storedClaim, error) {
+func (t *transaction) loadOmissionTarget(loader *claimLoader, omission *registrypb.Omission) (storedClaim, error) {
+	if t.verified != nil {
+		return loader.loadSettlement(t.verified.target)
+	}
 	id := common.BytesToHash(omission.GetClaimId())
-	found, err := l.findSealedClaim(id, 1)
+	found, err := t.findSealedClaim(id, 1)
 	if err != nil {
 		return storedClaim{}, err
 	}
 	if found.sequence == 0 {
-		return storedClaim{}, l.newUnsealedRefusal(id)
+		return storedClaim{}, t.newUnsealedRefusal(id)
 	}
-	return l.loadSettlement(found)
+	return loader.loadSettlement(found)
 }
 
-// verifyOmission checks that the event of omission is in the scope of target, is attested, and is no member unless
-// the positions are evicted.
-func (t *transaction) verifyOmission(target storedClaim, omission *registrypb.Omission) (*ledger.EventProof, error) {
+// verifyOmission checks that the registry accepts the event of omission, and that checkOmission does.
+func (t *transaction) verifyOmission(target storedClaim, omission *registrypb.Omission) (_ *ledger.EventProof, err error) {
 	if err := t.settings.CheckNotFrozen(); err != nil {
 		return nil, err
 	}
-	proof, err := t.decodeEntryProof(omission)
-	if err != nil {
+	var proof *ledger.EventProof
+	if t.verified != nil {
+		proof = t.verified.proof
+	} else if proof, err = decodeOmissionProof(omission); err != nil {
 		return nil, err
 	}
+	if epoch := target.record.GetAttestorEpoch(); t.settings.IsRevoked(epoch, proof.Event.Height) {
+		return nil, apierror.New(apierror.InvalidProof, "event height %d is above the last good height of attestor epoch %d", proof.Event.Height, epoch)
+	}
+	if t.verified != nil {
+		return proof, nil
+	}
+	return proof, t.checkOmission(target, proof)
+}
+
+// checkOmission checks that the event of proof is in the scope of target, is attested, and is no member unless the positions are evicted.
+// The positions of an open claim never are, so every state in which target is open gives the same result.
+func (r *reader) checkOmission(target storedClaim, proof *ledger.EventProof) error {
 	record := target.record
-	if t.settings.IsRevoked(record.GetAttestorEpoch(), proof.Event.Height) {
-		return nil, apierror.New(apierror.InvalidProof, "event height %d is above the last good height of attestor epoch %d",
-			proof.Event.Height, record.GetAttestorEpoch())
-	}
-	filter, err := t.GetFilter(record.GetFilterId())
+	filter, err := r.GetFilter(record.GetFilterId())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var members sealcodec.Positions
-	if record.GetMemberCount() > 0 && !t.hasEvictedPositions(target) {
-		if members, err = t.getClaimValue(claimlog.Positions, target.sequence); err != nil {
-			return nil, err
+	if record.GetMemberCount() > 0 && !r.hasEvictedPositions(target) {
+		if members, err = r.getClaimValue(claimlog.Positions, target.sequence); err != nil {
+			return err
 		}
 	}
 	if !members.Contains(proof.Event.Position) {
 		members = nil // Only the refusal of a member needs all of them, for its index.
 	}
-	checkpoint, err := t.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
+	checkpoint, err := r.loadCheckpoint(record.GetAttestorEpoch(), record.GetCheckpointHeight())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	scope := getScope(record, t.settings.Source.ID, filter)
-	if t.verified != nil && t.verified.checkpoint == checkpoint {
-		return proof, scope.CheckOmission(members.Decompress(), &proof.Event)
-	}
-	return proof, scope.VerifyOmission(t.settings.Source, checkpoint, members.Decompress(), proof)
+	scope := getScope(record, r.settings.Source.ID, filter)
+	return scope.VerifyOmission(r.settings.Source, checkpoint, members.Decompress(), proof)
 }

@@ -14,15 +14,15 @@ import (
 // minVerifiedRefutationCount is the number of the refutations in one Apply from which they pay for waking another thread.
 const minVerifiedRefutationCount = 8
 
-// verifiedRefutation is a decoded command whose proof is valid under checkpoint. That fact holds in every state.
+// verifiedRefutation is a decoded command whose proof has passed checkOmission for target, which lacks its settlement.
 type verifiedRefutation struct {
-	command    *registrypb.Command
-	proof      ledger.EventProof
-	checkpoint ledger.Checkpoint
+	command *registrypb.Command
+	target  storedClaim
+	proof   *ledger.EventProof
 }
 
-// refutationVerifier decodes and hashes the refutations of one Apply on another goroutine, ahead of the writer. It changes only the cost of
-// an entry, never its result: the writer does not wait for it, makes all checks of the state itself, and verifies every other proof.
+// refutationVerifier does the work for the refutations of one Apply that depends only on what a seal has fixed, on another goroutine. It changes only
+// the cost of an entry, never its result: the writer does not wait for it, checks the settlement, freezes and revocations, and verifies every other proof.
 type refutationVerifier struct {
 	// verified has an element for each entry, which stays nil if the proof is invalid or was skipped.
 	verified []atomic.Pointer[verifiedRefutation]
@@ -77,24 +77,21 @@ func (v *refutationVerifier) stop() {
 	}
 }
 
-// verifyRefutation returns nil unless v has the claim of the refutation in encoded, and the proof is valid under that claim's checkpoint.
+// verifyRefutation returns nil unless v has the claim of the refutation in encoded, with its positions, and the proof refutes it.
 // The writer repeats whatever fails here, and reports the error.
 func (v *View) verifyRefutation(encoded []byte) *verifiedRefutation {
 	command, err := decodeCommand(encoded)
 	if err != nil {
 		return nil
 	}
-	omission, verified := command.GetRefutation(), &verifiedRefutation{command: command}
+	omission := command.GetRefutation()
 	target, err := v.findSealedClaim(common.BytesToHash(omission.GetClaimId()), 1)
-	if target.sequence == 0 || err != nil {
+	if target.sequence == 0 || err != nil || v.hasEvictedPositions(target) {
 		return nil
 	}
-	if verified.proof, err = decodeProof(omission.GetPackedProof(), omission.GetProof()); err != nil {
+	proof, err := decodeOmissionProof(omission)
+	if err != nil || v.checkOmission(target, proof) != nil {
 		return nil
 	}
-	verified.checkpoint, err = v.loadCheckpoint(target.record.GetAttestorEpoch(), target.record.GetCheckpointHeight())
-	if err != nil || verified.proof.Verify(v.settings.Source, verified.checkpoint) != nil {
-		return nil
-	}
-	return verified
+	return &verifiedRefutation{command, target, proof}
 }
