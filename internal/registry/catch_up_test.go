@@ -40,7 +40,9 @@ func TestCompactionsPauseDuringACatchUp(t *testing.T) {
 		require.GreaterOrEqual(t, countSublevels(db), int32(pausedSublevelCount-1), name) // The first table can move to a lower level without a write.
 		if endPause != nil {
 			endPause(db)
-			require.Eventually(t, func() bool { return countSublevels(db) < maxDeferredSublevelCount && db.pebble.Metrics().Compact.DefaultCount > 0 }, time.Minute, time.Millisecond, name)
+			require.Eventually(t, func() bool {
+				return countSublevels(db) < maxDeferredSublevelCount && db.pebble.Metrics().Compact.DefaultCount > 0
+			}, time.Minute, time.Millisecond, name)
 		}
 		db.releaseReference()
 		<-db.closed
