@@ -146,3 +146,58 @@ What stands in the way:
 - TypeScript writes 40 MB to each chain's socket from that thread. In a profile, `writev` was the largest part that grows with the chains, and then garbage collection and the decoding of the indexes.
 - A replica that serves a whole book over HTTP decodes its JSON, forwards it four times, and still evaluates its own chain. The benchmark's HTTP lender is one thread of Node, which may itself limit the faster HTTP rows.
 - Whole verdicts of four chains are four times the bytes to decode.
+
+### What a further chain costs the lender
+
+Each row that missed was profiled. For a TypeScript book of four chains, the thread spent 360 ms on packing the wallets, 140 in `writev`, 120 in garbage collection, about 100 on copies of request bodies and
+about 90 on outline indexes. A book of checksummed addresses, as most exports have, was never measured, and took over twice as long: each batch was encoded as text for each chain.
+
+Gains by themselves, for 2M wallets, with everything on four cores at a load of 45 to 65. They are CPU times, and vary by a third between runs.
+
+| Change | Gain by itself |
+|---|---|
+| `packed_checksums`: a bit for the case of each digit, which the replicas verify | With the next three, a checksummed book's thread: 4.3 to 5.1 s before, 2.0 to 2.6 after |
+| Packing from UTF-8, two digits a lookup, 256 wallets at a time | 290 to 390 ms before, 200 to 240 after. One buffer for a whole batch gained little (290 to 310), and one joined string nothing. |
+| Batches of 40,000 | None. I expected a quarter of the requests to show, but decoding the longer arrays of indexes rose from about 60 to 180 ms, and garbage collection doubled. |
+| `packed_outline_indexes`: 2 bytes for each wallet | None that shows with batches of 10,000 |
+| Both | 1.8 to 2.5 s before, 1.5 to 2.2 after. The limit is 32,000, so that checksums and the largest filter still fit in 1 MiB. |
+| The CLI reuses the buffers of encoded batches | User time, CSV: 5.8 to 6.3 s before, 5.1 to 5.4 after. JSON Lines: 7.7 to 9.0, and 5.6 to 6.6. |
+
+| Not built | Why |
+|---|---|
+| TypeScript sends each batch once, to `CombinedService` | It would divide the upload by four, but one chain's replica could then state another chain's part. |
+| `node:http` in place of `fetch` | Sending four chains' encoded batches took 210 to 370 ms of the thread, and 700 to 820 with `fetch` (1,530 in a first run). But browsers and the option `fetch` would need a second transport, and the rest of the work would still exceed the target. |
+| Only one chain gets checksummed text | Its outage would leave the checksums unverified, or repeat the batch. |
+| A parser for the JSON array of wallets, in front of `protojson` | It is 20% of a forwarding replica's time, but a second parser of untrusted input. |
+| A replica calls its own chain in memory | Forwarding is about 18% of its time, and its own chain a quarter of that. Failover would need a second path. |
+| Writeback of the CLI's output while it runs | The final `fsync` took 0.11 s for four chains and 0.09 for one; in JSON Lines, 0.63 and 0.41. |
+
+Four chains of 4 cores and a lender with 16, as above, in three runs that alternate with the code before (4564387f). Each figure is a median of three books or 301 reads, in ms, as combined / slowest chain.
+The host was busy: the cores together waited 262, 15 and 121 s for it in the runs before, and 297, 1 and 58 s after. So the second run is the one to compare. Rows without a "before" ran only after.
+
+| | | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| TypeScript book | Before | 2,628 / 1,296 = 2.03 | 1,608 / 779 = 2.06 | 2,610 / 1,265 = 2.06 |
+| | After | 1,746 / 871 = **2.00** | 1,270 / 653 = **1.94** | 1,366 / 684 = **2.00** |
+| The same, checksummed | Before | 5,441 / 2,072 = 2.63 | 3,421 / 1,337 = 2.56 | 5,503 / 2,038 = 2.70 |
+| | After | 2,737 / 1,562 = **1.75** | 2,256 / 1,256 = **1.80** | 2,058 / 1,282 = **1.60** |
+| `fetch` alone: batches of 10,000 that are already encoded, without events | | 950 / 335 = 2.83 | 763 / 339 = 2.25 | 662 / 432 = 1.53 |
+| CLI book, CSV | Before | 7,768 / 3,831 = 2.03 | 4,797 / 4,060 = 1.18 | 4,899 / 4,083 = 1.20 |
+| | After | 4,538 / 3,610 = **1.26** | 3,704 / 2,268 = **1.63** | 3,947 / 3,024 = **1.31** |
+| CLI book, JSON Lines | | 6,879 / 4,678 = **1.47** | 3,047 / 3,794 = 0.80 | 4,453 / 4,241 = 1.05 |
+| Go book | Before | 1,140 / 664 = 1.72 | 477 / 401 = 1.19 | 742 / 547 = 1.36 |
+| | After | 828 / 591 = **1.40** | 499 / 377 = **1.32** | 638 / 464 = **1.37** |
+| HTTP book, through one replica | | 2,189 / 1,565 = **1.40** | 1,441 / 1,121 = **1.29** | 2,135 / 1,480 = **1.44** |
+| One wallet on loopback: Go | | 1.67 / 1.03 = **1.62** | 0.86 / 0.51 = **1.69** | 1.51 / 1.08 = **1.40** |
+| HTTP | | 4.18 / 2.07 = **2.02** | 1.92 / 1.00 = **1.93** | 3.75 / 2.19 = **1.72** |
+| TypeScript | | 5.44 / 2.35 = **2.32** | 2.67 / 1.10 = **2.43** | 4.54 / 1.89 = **2.41** |
+| `fetch` alone | | 3.11 / 1.58 = 1.97 | 1.65 / 0.79 = 2.08 | 2.34 / 1.24 = 1.88 |
+
+The TypeScript and CLI books became faster, but one chain gained too, so no ratio reached 1.2. What stands in the way:
+
+- **TypeScript:** `fetch` by itself takes twice as long for four chains as for one, with one wallet or 2M. It copies each body, and has one thread. For the book, its 763 ms are already 1.17 times one chain's whole time, before any wallet is packed.
+- **One wallet over HTTP** is one chain's call and then Go's combined read: 1.00 + 0.86 ms, against 1.92 measured. The other chains are other processes, so that hop stays.
+- **One wallet in Go** adds 0.35 ms on a quiet host, where a fifth of one chain's time is 0.1 ms. It waits for the slowest of four reads, each of which took 0.34 to 2.4 ms. With 0.35 to 1.6 ms added in Go, HTTP and TypeScript, the target holds from a round trip of about 7 ms.
+- **A book through one replica** costs that replica 5.1 to 5.5 s of CPU time, and one chain's book 3.0 to 4.1 s (four busy cores).
+- **The CLI** writes 283 MB of CSV for four chains and 181 MB for one; as JSON Lines, 2,445 and 845 MB. Its `write` calls took 0.86 and 0.48 s, and 2.4 and 0.6 s (busy). That does not explain run 2, where four chains' CSV took longer than their JSON Lines.
+- **Go's book** met the target in the earlier runs, when one chain took 507 to 591 ms. One chain now takes 377 ms, and four add 120 ms. The cause was not profiled. A guess: each of the 16 batches in flight waits for its slowest chain, while the others idle.

@@ -18,7 +18,7 @@ It was upgraded by the changelog, and gained Base while it ran. The tester was a
 | `BcrCleanBlocked` fires beside a healthy chain | `deploy/alerts_test.yml` | Met |
 | `bcr dev` runs several chains, and a test runs two EVM chains | `TestDevRunsSeveralChainsAndAddsOneToAnExistingCluster`, `TestSecondEVMChainIsAddedToARunningDeployment` | Met |
 | At most 1.2 times the slowest chain: one wallet | [Measured](combined-verdicts.md#the-same-fields-and-cores-for-each-chain) with four chains | Met 20 ms away. **Missed** on loopback, except in the CLI. |
-| The same for 2M wallets | The same | Met in Go, over HTTP if the batches are spread, and in two of three runs of the CLI. **Missed** in TypeScript, through one replica, and for whole verdicts. |
+| The same for 2M wallets | The same, and [again](combined-verdicts.md#what-a-further-chain-costs-the-lender) | Met over HTTP if the batches are spread. **Missed** in the latest runs of Go, the CLI's CSV and TypeScript, through one replica, and for whole verdicts. |
 | Capacity by the number of chains | [Measured](several-chains.md#capacity) | Met |
 | A lookback that a certificate pins | `TestLookbacksMatchANaiveModel`, `test/web/lookback.test.js` | Met |
 | Signed summaries, checked against the oracle | `TestSummariesMatchANaiveModelAndTheOracle`, `TestEveryFieldOfASummaryIsSigned` | Met |
@@ -40,6 +40,12 @@ None of these was a wrong verdict or count.
 - A link to another chain emptied the borrower's form, unless it had been reviewed. The next claim would have disclosed the whole history.
 - In TypeScript, a combined batch that exceeded a replica's limit made that chain unavailable. It is now halved, as in Go.
 - After `bcr init chain`, the first chain's replicas refuse combined calls until their restart. The error now says so.
+
+## A second trial
+
+A model followed the four lender's pages against `bcr dev` with two chains, and got no wrong answer. It also resaved a book in 65 ways, a grouped book in 56, a policy file in 28 and a certificate in 15, as spreadsheets and editors do.
+No change of form was misread silently: a code fence or a row of units gave an `INVALID` row or an error. Markup inside a borrower's name makes another group.
+The page on several chains looped over them to add a series, which one command does, and did not say that three policy commands need `--chain`.
 
 ## Left as it is
 
