@@ -39,9 +39,11 @@ func (s *SourceSet) prepareInParts(
 		return nil, Source{}, err
 	}
 	routes := s.getRoutes()
-	if routes == nil {
-		defer s.findShards(ctx)
-	}
+	defer func() {
+		if s.isLookupDue() {
+			s.findShards(ctx)
+		}
+	}()
 	if routes == nil || !routes.canFetchParts() || !request.GetOmitTypedData() || request.GetMinMembersInParts() != 0 || credential.GetSourceIssuer(ctx) != nil {
 		return prepare(request)
 	}

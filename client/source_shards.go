@@ -47,13 +47,17 @@ func (d *shardDirectory) GetSource(ctx context.Context, request *bcrv1.GetSource
 	return response, nil
 }
 
-// findShards asks the first source for its shards if it missed SourceSet.CheckURLs, and has answered another call since.
+// isLookupDue reports whether the first source missed SourceSet.CheckURLs, and has answered another call since. The caller then calls findShards.
+func (s *SourceSet) isLookupDue() bool {
+	directory := s.getDirectory()
+	return directory != nil && directory.shards.Load() == nil && s.sources[0].health.hasSucceededWithin(time.Second) && directory.lookups.Allow()
+}
+
+// findShards asks the first source for its shards.
 func (s *SourceSet) findShards(ctx context.Context) {
-	if directory := s.getDirectory(); directory != nil && directory.shards.Load() == nil && s.sources[0].health.hasSucceededWithin(time.Second) && directory.lookups.Allow() {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_, _ = directory.GetSource(ctx, &bcrv1.GetSourceRequest{}) // Claims succeed without the shards too.
-	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = s.getDirectory().GetSource(ctx, &bcrv1.GetSourceRequest{}) // Calls succeed without the shards too.
 }
 
 // getDirectory returns nil unless s has several sources, of which NewSources has created the first.
@@ -148,6 +152,9 @@ func (s *SourceSet) selectClaimSources(subject *common.Address) *SourceSet {
 // SelectBlockSources returns a view of s with all its sources, and first the replicas of the shard that stores the block at height.
 // Any other shard must fetch that block and its headers to prove an event in it. See journal/market-crash.md.
 func (s *SourceSet) SelectBlockSources(height uint64) *SourceSet {
+	if s.isLookupDue() {
+		go s.findShards(context.Background()) // A refutation has a deadline, so it does not wait.
+	}
 	routes := s.getRoutes()
 	if routes == nil {
 		return s

@@ -54,34 +54,36 @@ type fixture struct {
 // runWithFixture runs test on a simulated clock.
 func runWithFixture(t *testing.T, test func(*fixture)) {
 	defer racedetector.LimitProcessors()()
-	synctest.Test(t, func(t *testing.T) {
-		liquidation := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic3}
-		repayment := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{2}, Slot: claim.Topic2}
-		filter, err := claim.NewFilter([]claim.Term{liquidation, repayment})
-		require.NoError(t, err)
-		chain := ledgertest.NewChain(1)
-		chain.AddBlock()
-		for _, term := range []claim.Term{liquidation, repayment, repayment} {
-			chain.AddBlock(ledgertest.NewEvent(term, wallet))
-		}
-		key, err := crypto.ToECDSA(common.Hash{1}.Bytes())
-		require.NoError(t, err)
-		payee := crypto.PubkeyToAddress(key.PublicKey)
-		f := &fixture{T: t, chain: chain, source: &fakeSource{chain: chain}}
-		f.registry = &fakeRegistry{checkpoint: chain.SignCheckpoint(headHeight).Checkpoint, filter: filter, designated: []string{payee.Hex()}, epoch: 1}
-		f.config = watcher.Config{
-			Genesis:  &genesis.Genesis{RegistryID: registryID, Source: chain.Source},
-			Registry: f.registry,
-			Indexes:  &watcher.IndexSet{},
-			Payee:    payee,
-			Key:      key,
-			Metrics:  watcher.NewMetrics(prometheus.NewRegistry()),
-			Logger:   slog.New(slog.DiscardHandler),
-		}
-		f.config.Sources = append(f.config.Sources, f.source)
-		f.index = f.addIndex()
-		test(f)
-	})
+	synctest.Test(t, func(t *testing.T) { test(newFixture(t)) })
+}
+
+func newFixture(t *testing.T) *fixture {
+	liquidation := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{1}, Slot: claim.Topic3}
+	repayment := claim.Term{Contract: common.Address{1}, Topic0: common.Hash{2}, Slot: claim.Topic2}
+	filter, err := claim.NewFilter([]claim.Term{liquidation, repayment})
+	require.NoError(t, err)
+	chain := ledgertest.NewChain(1)
+	chain.AddBlock()
+	for _, term := range []claim.Term{liquidation, repayment, repayment} {
+		chain.AddBlock(ledgertest.NewEvent(term, wallet))
+	}
+	key, err := crypto.ToECDSA(common.Hash{1}.Bytes())
+	require.NoError(t, err)
+	payee := crypto.PubkeyToAddress(key.PublicKey)
+	f := &fixture{T: t, chain: chain, source: &fakeSource{chain: chain}}
+	f.registry = &fakeRegistry{checkpoint: chain.SignCheckpoint(headHeight).Checkpoint, filter: filter, designated: []string{payee.Hex()}, epoch: 1}
+	f.config = watcher.Config{
+		Genesis:  &genesis.Genesis{RegistryID: registryID, Source: chain.Source},
+		Registry: f.registry,
+		Indexes:  &watcher.IndexSet{},
+		Payee:    payee,
+		Key:      key,
+		Metrics:  watcher.NewMetrics(prometheus.NewRegistry()),
+		Logger:   slog.New(slog.DiscardHandler),
+	}
+	f.config.Sources = append(f.config.Sources, f.source)
+	f.index = f.addIndex()
+	return f
 }
 
 func (f *fixture) addIndex() *fakeIndex {
