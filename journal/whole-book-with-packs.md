@@ -334,3 +334,8 @@ At 75b89b83, the registry began with 6M old claims whose positions were evicted,
 **It served after 74 s** (target 120), and the others kept the offered rate, with a seal p99 of 0.75 s. The load ended 56 s into that time, when the copy had nearly ended, so the last 18 s, which mostly applied the log of the copy's duration, had no load.
 A longer load would have lengthened them. The state had 4,719 MiB, or 0.82 kB a claim, and the replica received about 8,000 MiB in 50 s, the new log included. That is 170 MB/s, or half of a link of 335 to 391 (target 70% of the spare link): the sender, which also served reads,
 sent 188 MB/s in the mean. The archive's lag stayed within 3.2 s. The only failed check was the expected one, of a replica that is out of service for over 10 s.
+
+## Sixth round
+
+**Question.** A returning replica now applies faster and needs no pack before it serves, and the archive's upload is handed over sooner. Does each route reach its target in every run, against 51291f00 in alternation?
+The same machines answer four further questions that need more processors than one has: a market crash with two copies of each shard, 100,000 verdicts a second beside the book, the copy of a rebuild, and etcd's rate.
