@@ -11,8 +11,14 @@ import (
 	"github.com/wuyan-lending/bcr/ledger"
 )
 
-// minVerifiedRefutationCount is the number of the refutations in one Apply from which they pay for waking another thread.
-const minVerifiedRefutationCount = 8
+const (
+	// minVerifiedRefutationCount is the number of the refutations in one Apply that pay for waking another thread.
+	minVerifiedRefutationCount = 8
+	// One goroutine is slower than a writer that takes its results.
+	maxVerifierGoroutineCount = 2
+	// The writer would reach a nearer entry before its result.
+	minLeadEntryCount = 4
+)
 
 // verifiedRefutation is a decoded command whose proof has passed checkOmission for target, which lacks its settlement.
 type verifiedRefutation struct {
@@ -21,7 +27,7 @@ type verifiedRefutation struct {
 	proof   *ledger.EventProof
 }
 
-// refutationVerifier does the work for the refutations of one Apply that depends only on what a seal has fixed, on another goroutine. It changes only
+// refutationVerifier does the work for the refutations of one Apply that depends only on what a seal has fixed, on other goroutines. It changes only
 // the cost of an entry, never its result: the writer does not wait for it, checks the settlement, freezes and revocations, and verifies every other proof.
 type refutationVerifier struct {
 	// verified has an element for each entry, which stays nil if the proof is invalid or was skipped.
@@ -48,16 +54,18 @@ func startRefutationVerifier(view *View, entries []statemachine.Entry) *refutati
 		return nil
 	}
 	verifier := &refutationVerifier{verified: make([]atomic.Pointer[verifiedRefutation], len(entries))}
-	view.Retain()
-	go func() {
-		defer view.Release()
-		for i, index := range indexes {
-			// The writer would overtake the work on its next entry.
-			if int64(index) > verifier.writerIndex.Load()+1 {
-				verifier.verified[index].Store(view.verifyRefutation(commands[i]))
+	var takenCount atomic.Int64
+	for range min(len(indexes)/minVerifiedRefutationCount, maxVerifierGoroutineCount) {
+		view.Retain()
+		go func() {
+			defer view.Release()
+			for i := takenCount.Add(1) - 1; i < int64(len(indexes)); i = takenCount.Add(1) - 1 {
+				if int64(indexes[i]) >= verifier.writerIndex.Load()+minLeadEntryCount {
+					verifier.verified[indexes[i]].Store(view.verifyRefutation(commands[i]))
+				}
 			}
-		}
-	}()
+		}()
+	}
 	return verifier
 }
 
