@@ -40,7 +40,7 @@ type Config struct {
 	Sources   []bcrv1connect.SourceServiceClient
 	Transport *transport.Transport
 	// WaitForLog returns once the replica is not catching up. If it is set, one goroutine verifies the stored entries, and calls it after
-	// each chunk. Lookups do not depend on that scan, which takes a second of CPU time for 40M headers.
+	// each chunk. Lookups do not depend on that scan, which takes 2 s of CPU time for 40M headers.
 	WaitForLog func(context.Context) error
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer
