@@ -87,7 +87,7 @@ func BenchmarkApply(b *testing.B) {
 		{name: "hot-account", batchSize: 100, hasHotAccount: true},
 		{name: "mixed-windows", batchSize: 100, hasMixedWindows: true},
 		{name: "batch-10", batchSize: 10, isUniform: true, hasNewWallets: true},
-		{name: "market-crash", batchSize: 50, isUniform: true, hasNewWallets: true, falseShare: 0.6},
+		{name: "market-crash", batchSize: 250, isUniform: true, hasNewWallets: true, falseShare: 0.6},
 	} {
 		b.Run(next.name, func(b *testing.B) { load.measureClaims(b, next, *measuredCount) })
 	}
