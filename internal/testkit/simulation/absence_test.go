@@ -111,21 +111,27 @@ func TestTwoSlowFollowersKeepReturningToService(t *testing.T) {
 	}
 }
 
+// cutPowerDuringReturn restarts a killed leader at full load. 300 ms later, the new leader and lostFollowerCount other followers lose power.
+func cutPowerDuringReturn(t *testing.T, lostFollowerCount int) (meter *loadMeter, killed *host) {
+	meter, killed, _ = killLeaderUnderLoad(t, 100)
+	meter.runFor(13 * time.Second)
+	leader, followers := meter.getRoles()
+	followers = slices.DeleteFunc(followers, func(follower *host) bool { return follower == killed })
+	killed.startProcess()
+	meter.runFor(300 * time.Millisecond)
+	for _, lost := range append(followers[:lostFollowerCount], leader) {
+		lost.cutPower()
+	}
+	return meter, killed
+}
+
 func TestSecondFaultDuringAReturnStopsWritesOnlyWhileAMajorityNeedsIt(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		lostFollowerCount int
 		maxGap            time.Duration
 	}{"leader": {0, time.Second}, "leader and follower": {1, 10 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			meter, killed, _ := killLeaderUnderLoad(t, 100)
-			meter.runFor(13 * time.Second)
-			leader, followers := meter.getRoles()
-			followers = slices.DeleteFunc(followers, func(follower *host) bool { return follower == killed })
-			killed.startProcess()
-			meter.runFor(300 * time.Millisecond)
-			for _, lost := range append(followers[:scenario.lostFollowerCount], leader) {
-				lost.cutPower()
-			}
+			meter, killed := cutPowerDuringReturn(t, scenario.lostFollowerCount)
 			for end := meter.now + 12*time.Second; meter.now < end; {
 				answerCount := len(meter.latencies)
 				require.True(t, meter.runUntil(scenario.maxGap, func() bool { return len(meter.latencies) > answerCount }))

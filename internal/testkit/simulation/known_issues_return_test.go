@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,14 +10,7 @@ import (
 // Expected to fail: three running replicas of five should accept writes. The test passes while they first wait until one of them has
 // applied the log that it missed.
 func TestKnownIssueWritesWaitForAReturningReplica(t *testing.T) {
-	meter, killed, _ := killLeaderUnderLoad(t, 100)
-	meter.runFor(13 * time.Second)
-	leader, followers := meter.getRoles()
-	followers = slices.DeleteFunc(followers, func(follower *host) bool { return follower == killed })
-	killed.startProcess()
-	meter.runFor(300 * time.Millisecond)
-	leader.cutPower()
-	followers[0].cutPower()
+	meter, killed := cutPowerDuringReturn(t, 1)
 	meter.runFor(time.Second) // The writes that had committed are answered.
 
 	meter.latencies = nil
