@@ -74,8 +74,10 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 
 // claimPlannedRanges is one attempt of ClaimHistory. It sets the ThroughHeight of history for the next.
 func (a *Account) claimPlannedRanges(ctx context.Context, sources *SourceSet, history *History) ([]*bcrv1.SubmitClaimResponse, error) {
+	early, request := a.proveBeforePlan(ctx, sources, history), history.newPlanRequest(a.formattedAddress)
+	request.ListsRequiredMembers = early != nil
 	startTime := time.Now()
-	plan, err := a.client.PlanClaims(ctx, history.newPlanRequest(a.formattedAddress))
+	plan, err := a.client.PlanClaims(ctx, request)
 	if history.planDuration != nil {
 		*history.planDuration = time.Since(startTime)
 	}
@@ -83,6 +85,7 @@ func (a *Account) claimPlannedRanges(ctx context.Context, sources *SourceSet, hi
 		return nil, err
 	}
 	history.ThroughHeight = &plan.ThroughHeight
+	a.client.plans.recordPlan(history, plan)
 	sourceID, sourceErr := hexfield.ParseHash("source_id", plan.GetContext().GetSourceId())
 	limits, limitsErr := claim.LimitsFromProto(plan.GetContext().GetLimits())
 	if err := cmp.Or(sourceErr, limitsErr); err != nil {
@@ -90,15 +93,13 @@ func (a *Account) claimPlannedRanges(ctx context.Context, sources *SourceSet, hi
 	}
 	run := claimRun{
 		Account: a, sources: sources, signing: signingContext{plan.GetContext(), startTime}, windowMs: plan.GetWindowMs(),
-		mayOmitProvenEvents: history.MayOmitProvenEvents, firstUnseenSequence: plan.GetContext().GetClaimCount() + 1,
+		mayOmitProvenEvents: history.MayOmitProvenEvents, firstUnseenSequence: plan.GetContext().GetClaimCount() + 1, checked: early.findCheckedPreparation(plan),
 		getBond: func(membersSize int) uint64 {
 			return cmp.Or(history.Bond, max(history.MinBond, limits.GetMinBond(history.Filter, membersSize)))
 		},
 	}
 	for _, planned := range plan.GetRanges() {
-		scope := claim.Scope{
-			SourceID: sourceID, FromHeight: planned.GetFromHeight(), ThroughHeight: planned.GetThroughHeight(), Subject: &history.Wallet, Filter: history.Filter,
-		}
+		scope := history.newScope(sourceID, planned.GetFromHeight(), planned.GetThroughHeight())
 		if err := run.claimScope(ctx, scope, planned.GetMinMemberCount()); err != nil {
 			return run.seals, err
 		}
@@ -107,6 +108,10 @@ func (a *Account) claimPlannedRanges(ctx context.Context, sources *SourceSet, hi
 		return run.seals, ErrRenewalDeferred
 	}
 	return run.seals, nil
+}
+
+func (h *History) newScope(sourceID common.Hash, fromHeight, throughHeight uint64) claim.Scope {
+	return claim.Scope{SourceID: sourceID, FromHeight: fromHeight, ThroughHeight: throughHeight, Subject: &h.Wallet, Filter: h.Filter}
 }
 
 // newPlanRequest returns the request of account, which may be empty.

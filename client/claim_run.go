@@ -19,14 +19,16 @@ import (
 type claimRun struct {
 	*Account
 	sources *SourceSet
-	// signing was read before the first call of a source.
+	// signing has the epochs from before the first call of a source.
 	signing             signingContext
 	windowMs            uint64
 	getBond             func(membersSize int) uint64
 	mayOmitProvenEvents bool
 	// firstUnseenSequence, unless 0, makes the next seal conditional.
 	firstUnseenSequence uint64
-	seals               []*bcrv1.SubmitClaimResponse
+	// checked, unless nil, is the preparation of the next claim, which needs no further omission check.
+	checked *preparation
+	seals   []*bcrv1.SubmitClaimResponse
 }
 
 // claimScope seals claims over adjacent ranges that cover scope. It returns ErrRenewalDeferred instead if the first would have
@@ -54,13 +56,16 @@ func (r *claimRun) claimScope(ctx context.Context, scope claim.Scope, minMemberC
 func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkSize func(*claim.Claim) error) (*claim.Claim, error) {
 	var requiredPositions []claim.Bound // It is empty until a source has omitted a proven event.
 	for refusalCount := 0; ; {
-		statement := claim.Claim{Scope: scope, WindowMs: r.windowMs}
-		provenMembers, prover, err := r.prepareClaim(ctx, &statement, requiredPositions)
+		prepared, needsCheck := r.checked, false
+		if r.checked = nil; prepared == nil {
+			prepared, needsCheck = new(r.prepareScope(ctx, scope, requiredPositions)), !r.mayOmitProvenEvents
+		}
+		statement, provenMembers, err := prepared.statement, prepared.provenMembers, prepared.err
 		if err != nil {
 			return nil, fmt.Errorf("prepare a claim over heights %d to %d: %w", scope.FromHeight, scope.ThroughHeight, err)
 		}
 		hasOmission := false
-		if !r.mayOmitProvenEvents {
+		if needsCheck {
 			hasOmission, err = r.client.detectOmission(ctx, &statement, provenMembers)
 		}
 		if hasOmission {
@@ -75,7 +80,7 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 		statement.Bond = r.getBond(claim.ProvenMembers(provenMembers).GetMembersSize())
 		seal, err := r.signAndSeal(ctx, submission{statement, provenMembers, r.signing, r.mayOmitProvenEvents, r.firstUnseenSequence})
 		if IsProofRefusal(err) {
-			prover.ReportWrongAnswer()
+			prepared.prover.ReportWrongAnswer()
 			if refusalCount++; refusalCount < len(r.sources.sources) {
 				continue
 			}
@@ -88,6 +93,20 @@ func (r *claimRun) sealFirstClaim(ctx context.Context, scope claim.Scope, checkS
 		}
 		return &statement, nil
 	}
+}
+
+// preparation is the result of claimRun.prepareClaim.
+type preparation struct {
+	statement     claim.Claim
+	provenMembers []byte
+	prover        Source
+	err           error
+}
+
+func (r *claimRun) prepareScope(ctx context.Context, scope claim.Scope, requiredPositions []claim.Bound) preparation {
+	prepared := preparation{statement: claim.Claim{Scope: scope, WindowMs: r.windowMs}}
+	prepared.provenMembers, prepared.prover, prepared.err = r.prepareClaim(ctx, &prepared.statement, requiredPositions)
+	return prepared
 }
 
 // prepareClaim sets the statement's member count and root, and lowers its ThroughHeight if the source splits

@@ -92,6 +92,7 @@ type Client struct {
 	claimCount atomic.Int64
 	// generatedSource is the batching form of a generated client that those calls have received, or nil. See getClaimSources.
 	generatedSource atomic.Pointer[batchingSource]
+	plans           planTracker
 }
 
 // New returns a client. It connects on first use.
