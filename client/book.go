@@ -30,7 +30,7 @@ func (a *Account) ClaimBook(
 	ctx context.Context, source bcrv1connect.SourceServiceClient, history History, wallets []common.Address,
 	report func(wallet common.Address, seals []*bcrv1.SubmitClaimResponse, err error) error,
 ) error {
-	source = &SourceSet{sources: AsSourceSet(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
+	source = &SourceSet{sources: a.client.getClaimSources(source).sources, slots: make(chan struct{}, maxBookSourceCalls)}
 	var startedCount atomic.Int64
 	window := parallel.NewWindow(minBookSlotCount, bookWorkerCount)
 	maxPlanDuration := a.client.config.AttemptTimeout / 4 // The window can double before a slow call ends.

@@ -65,7 +65,7 @@ func (a *Account) ClaimHistory(ctx context.Context, source bcrv1connect.SourceSe
 	ctx, finish := a.client.trackClaim(ctx)
 	defer finish()
 	for {
-		added, err := a.claimPlannedRanges(ctx, AsSourceSet(source), &history)
+		added, err := a.claimPlannedRanges(ctx, a.client.getClaimSources(source), &history)
 		if seals = append(seals, added...); apierror.ReasonOf(err) != apierror.Superseded {
 			return seals, err
 		}
@@ -161,7 +161,7 @@ func (a *Account) ClaimScope(ctx context.Context, source bcrv1connect.SourceServ
 	if err != nil {
 		return nil, err
 	}
-	run := claimRun{Account: a, sources: AsSourceSet(source), signing: signing, windowMs: windowMs, getBond: func(int) uint64 { return bond }}
+	run := claimRun{Account: a, sources: a.client.getClaimSources(source), signing: signing, windowMs: windowMs, getBond: func(int) uint64 { return bond }}
 	err = run.claimScope(ctx, scope, 0)
 	return run.seals, err
 }

@@ -90,6 +90,8 @@ type Client struct {
 	signing atomic.Pointer[signingContext]
 	// claimCount counts the calls of ClaimHistory and ClaimScope in progress.
 	claimCount atomic.Int64
+	// generatedSource is the batching form of a generated client that those calls have received, or nil. See getClaimSources.
+	generatedSource atomic.Pointer[batchingSource]
 }
 
 // New returns a client. It connects on first use.

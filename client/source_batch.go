@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
+	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,6 +44,23 @@ func newBatchingSource(service bcrv1connect.SourceServiceClient) *batchingSource
 	source.preparations.maxCallCount, source.preparations.fullBytes = multiplex.MaxPreparedClaims, maxSourceBatchBytes
 	source.preparations.send, source.preparations.maxDelay = source.sendBatch, maxSourceBatchDelay
 	return source
+}
+
+var getGeneratedSourceType = sync.OnceValue(func() reflect.Type { return reflect.TypeOf(bcrv1connect.NewSourceServiceClient(nil, placeholderURL)) })
+
+// getClaimSources is AsSourceSet, except that concurrent claims share the requests of a generated client, as they do with a result
+// of NewSources. Any other implementation may have overridden PrepareClaim, which a batch would bypass. c keeps one generated client,
+// and replaces it only while no other claim is in progress.
+func (c *Client) getClaimSources(service bcrv1connect.SourceServiceClient) *SourceSet {
+	if reflect.TypeOf(service) == getGeneratedSourceType() {
+		if kept := c.generatedSource.Load(); kept == nil || kept.SourceServiceClient != service && c.claimCount.Load() <= 1 {
+			c.generatedSource.CompareAndSwap(kept, newBatchingSource(service))
+		}
+		if kept := c.generatedSource.Load(); kept.SourceServiceClient == service {
+			service = kept
+		}
+	}
+	return AsSourceSet(service)
 }
 
 // PrepareClaim repeats a call alone if its batch has no response for it, because the claim is large or something has failed.
