@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/trial"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -33,7 +34,7 @@ type claimCountKey struct{}
 // trackClaim counts a claim in progress until the caller calls finish. The calls of that claim must use the returned context.
 func (c *Client) trackClaim(ctx context.Context) (_ context.Context, finish func()) {
 	c.claimCount.Add(1)
-	return context.WithValue(ctx, claimCountKey{}, &c.claimCount), func() { c.claimCount.Add(-1) }
+	return context.WithValue(ctx, claimCountKey{}, &c.claimCount), func() { c.claimCount.Add(-1); trial.CountClaim() }
 }
 
 // countClaims returns the number of claims in progress on the client of a call, or 0 if the call is not a claim's.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"github.com/wuyan-lending/bcr/internal/base/trial"
 	"reflect"
 	"slices"
 	"sync"
@@ -67,6 +68,7 @@ func (c *Client) getClaimSources(service bcrv1connect.SourceServiceClient) *Sour
 func (s *batchingSource) PrepareClaim(ctx context.Context, request *bcrv1.PrepareClaimRequest) (*bcrv1.PrepareClaimResponse, error) {
 	defer s.preparations.finishCall()
 	targetSize := s.preparations.startCall(ctx)
+	targetSize = trial.Select(trial.Select(targetSize, 0, 1), 2, min(targetSize, 14))
 	if targetSize > 1 && credential.GetSourceIssuer(ctx) == nil {
 		if response := callInSourceBatch(ctx, &s.preparations, request, targetSize); response != nil {
 			return response, nil

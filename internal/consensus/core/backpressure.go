@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/wuyan-lending/bcr/internal/base/trial"
 	"math"
 	"time"
 
@@ -63,7 +64,7 @@ func (l *leadership) isWindowInUse() bool {
 // spread over its period: appended at once, it would also commit at once, and Apply would alternate between idling
 // and lagging.
 func (l *leadership) getNextAppendTime() time.Duration {
-	earliest := l.lastAppendAt + appendInterval
+	earliest := l.lastAppendAt + trial.Select(appendInterval, 7, time.Millisecond)
 	if l.queues[pb.Queue_QUEUE_NORMAL].bytes < l.getMaxAppendBytes() { // A full batch cannot grow.
 		earliest = l.lastAppendAt + l.core.pacer.scaleInterval(appendInterval)
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/wuyan-lending/bcr/internal/base/trial"
 	"math"
 	"time"
 
@@ -57,6 +58,14 @@ func (p *pacer) getApplyCapacity() float64 { return p.recentBytes.sum / max(p.re
 
 // scaleInterval returns the value of interval at the current load.
 func (p *pacer) scaleInterval(interval time.Duration) time.Duration {
+	switch variant := trial.GetVariant(); {
+	case variant == 7:
+		return interval / 3
+	case variant == 8 && interval == appendInterval:
+		return 2 * interval
+	case variant == 12:
+		return interval
+	}
 	rate := p.appliedBytes.getSum(p.config.Environment.Now()) / applyRatePeriod.Seconds()
 	return time.Duration(float64(interval) * min(max(rate/float64(p.config.Limits.BusyBytesPerSecond), 1), maxIntervalScale))
 }

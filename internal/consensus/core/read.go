@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"github.com/wuyan-lending/bcr/internal/base/trial"
 	"math"
 	"slices"
 	"time"
@@ -61,6 +62,7 @@ func (r *reads) addRead(started func() int, done func(uint64, error)) {
 func (r *reads) requestReadIndex() {
 	// Only a busy replica paces its own rounds, whose readers then wait for Apply anyway.
 	earliest := r.rounds.lastSentAt + r.core.pacer.scaleInterval(appendInterval) - appendInterval
+	earliest = trial.Select(trial.Select(earliest, 8, r.rounds.lastSentAt), 11, r.rounds.lastSentAt+3*time.Millisecond)
 	if r.core.election.leaderID == raft.None || !r.core.pacer.isDue(max(r.rounds.getNextRoundTime(), earliest)) {
 		return
 	}

@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"github.com/wuyan-lending/bcr/internal/base/trial"
 	"sync"
 	"time"
 
@@ -58,6 +59,7 @@ func (b *Batcher[Item]) Add(item Item, candidate *Candidate) {
 // getInterval requires b.mutex.
 func (b *Batcher[Item]) getInterval() time.Duration {
 	interval := min(max(b.meanLatency/targetBatchCount, minBatchInterval), maxBatchInterval)
+	interval = trial.Select(trial.Select(interval, 9, 14*time.Millisecond), 10, time.Millisecond)
 	if b.GetMinInterval != nil {
 		return max(interval, b.GetMinInterval())
 	}
