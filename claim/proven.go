@@ -68,8 +68,10 @@ func (p ProvenMembers) ListPositions() ([]ledger.Position, error) {
 		return Members(p[min(countSize, len(p)):][:p.GetMembersSize()]).ListPositions()
 	}
 	body, _ := p.splitBody()
-	members, err := bodycodec.DecompressBody(body)
-	if err != nil {
+	verifier := memberVerifiers.Get().(*memberVerifier) // Only its buffer is used.
+	defer memberVerifiers.Put(verifier)
+	members, err := bodycodec.AppendMembers(verifier.decompressed[:0], body)
+	if verifier.decompressed = members; err != nil {
 		return nil, err
 	}
 	return Members(members).ListPositions()
