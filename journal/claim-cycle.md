@@ -15,7 +15,7 @@ and the [early omission check](#rejected-the-omission-check-before-the-proof).
 
 | Step | Timers and round trips | Mean, ms |
 |---|---|---|
-| Proof | The client's batch; a large claim is then repeated alone | 4.6, beside the next |
+| Proof | One request. I had taken it for [a batch](#batches-for-a-generated-source-client). | 4.6, beside the next |
 | Omission check | The client's batch of 32; a read barrier of 6.7 ms; the batch's evaluation on one goroutine | 18.6 |
 | Seal | The client's batch; its verification in turn; for 30%, the packer's interval and a pack on three disks; 13.5 ms from the proposal to apply, with the intervals of forwards and appends; 1 ms for other results | 28.8 |
 | Verdict | The client's batch; a read barrier | 12.9 |
@@ -79,8 +79,70 @@ A claim makes four calls of replicas, and the check after the proof is one. In 6
 - It gained little on one machine. It hid a proof of 4.6 ms behind a check of 19. In the book below, it saved the replicas 7% of their bytes and reads, and its CPU time was within the noise. On separate machines it would have saved a read of about 55 ms.
 - On busy wallets, a fifth of the large claims were refused, and their resends added a quarter to the uploads.
 
-Not built: the version in the signed salt, which would make such a signature useless but not prevent it; and proving first, with one call for plan and check afterwards, while a client's recent plans were whole ranges. The second keeps the promise.
+Not built: the version in the signed salt, which would make such a signature useless but not prevent it. [Proving first](#the-proof-before-the-plan) keeps the promise, and was built later.
 The TypeScript client keeps the plan's list: its checks before and after the signature now take one call each, in place of two.
+
+## Batches for a generated source client
+
+A profile of the source under `end-to-end` had no call of `BatchPrepareClaims`. Only the results of `NewSources` made batches, and this workload passes a generated client, as `bcr demo` does. So each claim was an HTTP request,
+although 95% have at most 100 members. `ClaimScope`, `ClaimHistory` and `ClaimBook` now batch a generated client too. A wrapper stays unbatched, since a batch would bypass its `PrepareClaim`.
+**This gains nothing for the CLI or `full-book`,** which use `NewSources`. Using that in the harness would be less code, but would change the measurement and not the product.
+
+A build (7ac88d35) changed its settings every 500 ms, in six runs of 34 s on 32 cores, without a kill and with a window of 3 s. The standard error of each rate is about 200. CPU time is the whole machine's, from `/proc/stat`.
+
+| Setting; all but the first have the source's batches | Claims a second | Busy cores | CPU µs a claim |
+|---|---|---|---|
+| No batches of the source | 9,260 | 24.8 | 2,673 |
+| **Batches of 32** | **10,084** | 24.5 | 2,430 |
+| Batches of 14 | 9,998 | 24.5 | 2,453 |
+| Batches of verdicts doubled | 9,976 | 24.1 | 2,414 |
+| Batches of omission checks halved | 9,945 | 24.6 | 2,470 |
+| Batches of seals halved; doubled | 10,026; 9,877 | 24.5; 24.0 | 2,447; 2,433 |
+| Appends every 1 ms and forwards every 0.7; appends every 6 | 9,584; 9,691 | 24.3; 24.1 | 2,534; 2,488 |
+| The log's intervals never grow | 10,042 | 24.2 | 2,405 |
+| Packs every 1 ms; every 14 | 9,855; 9,919 | 24.3; 24.1 | 2,463; 2,427 |
+| Read rounds at least 3 ms apart | 10,126 | 24.4 | 2,406 |
+
+The source's batches gain 9%, and no other setting gains anything. Every row used about 24 cores, so the rate follows the CPU time and not the waits. I did not find why the other cores stay idle.
+The whole runs, with all settings mixed, gave 8,518, 10,197, 9,998, 10,546, 10,457 and 10,632 a second, while their host withheld 97, 23, 20, 5, 2 and 4 core-seconds.
+
+The unchanged workload then alternated on another machine, without a warm-up. Its host withheld so much that **the rates compare nothing, and none reaches 10,000.** No run had a violation. The new code is ccf6d986 before its last rebase.
+It also has the client's new check of the members' root, which hashes most large claims of this workload.
+
+| Commit | Claims a second | Wait for the host, core-seconds | CPU µs a claim: replicas; source; generator |
+|---|---|---|---|
+| 51291f00 | 8,152 | 161 | 1,506; 505; 489 |
+| New | 8,534 | 235 | 1,458; 406; 417 |
+| 51291f00 | 5,744 | 618 | 1,686; 559; 559 |
+| New | 7,214 | 331 | 1,589; 439; 463 |
+| 51291f00 | 9,040 | 81 | 1,360; 474; 460 |
+| New | 8,004 | 201 | 1,515; 421; 441 |
+
+| Other options | Result |
+|---|---|
+| The omission check decompresses into a reused buffer | Kept, and not timed. That allocation was 1.6% of the generator in a profile. |
+| Huge pages for the Go heap (d0abc199); four busy cores, alternating | The replicas took 1,808, 1,928 and 1,808 µs against 1,956, 1,791 and 1,756. The generator took about a tenth less. Rejected: it needs 3 GiB of address space, and an operator can enable them for the host. |
+| Profile-guided optimization | Not repeated after [three](request-path.md) [earlier](path-pacing.md) [trials](watcher-cost.md) |
+
+190,000 claims into a run on four cores, the replicas' profile was still flat: the proven set 11%, storing packs 7%, the log and apply 7%, large proofs 6% and the omission check 5%. No call path within those exceeds 5%.
+
+## The proof before the plan
+
+A book of new wallets asked for a plan, a proof and a check, although each plan was the whole range. After 16 such plans in a row, `ClaimHistory` with a `ThroughHeight` proves that range first, and asks for a plan with the required members.
+One other plan ends this, so a book of renewals wastes few proofs. Unlike the rejected design, it keeps both orders that a signature needs:
+
+- **The required members are read after the source's call.** If one is missing, the proof is discarded, and the usual steps find the omission again and turn to the next source.
+- **The epochs are read before it.** They are those of the earlier plans, and the proof is discarded if the new plan has others. Otherwise a proof from before an unfreeze could be bound to the epoch after it.
+
+`book run` of 40,000 claims on 1M blocks, with 3 watchers and no kill, on four cores of a busy machine. The two alternated:
+
+| | Replicas, µs a claim | Generator | Seal p50, ms | Claims a second |
+|---|---|---|---|---|
+| Before | 1,295; 1,207; 1,383 | 448; 413; 466 | 498; 440; 524 | 1,722; 1,870; 1,644 |
+| After | 1,254; 1,207; 1,320 | 424; 404; 433 | 441; 432; 454 | 1,787; 1,841; 1,700 |
+
+That is about 3% of the replicas and 5% of the generator, and both are within the spread. On separate machines it removes a read that took 58 ms, which I did not measure. The book's phase "plan" is then about 0, and "omission check" is the joint call.
+`end-to-end` makes no plan.
 
 ## 100,000 verdicts a second beside claims
 
