@@ -104,6 +104,50 @@ What failed:
 
 The head is read and written twice a second instead of once. Otherwise its age alone took 2 of the 5 s.
 
+## A crash beside a slow replica
+
+In [run 23](whole-book-with-packs.md#what-stands-in-the-way-now) the lag reached 14 s. Three replicas took over in turn, each at the same log index, while the packs' cursor advanced. That run has no trace, so the cause
+comes from the code and from a test that shows the same pattern. The earlier tests of the succession had no packs, and missed it.
+
+- **The log waited for every pack through the writer's newest view.** A view gives only the newest pack count, so a writer could not tell which entries its uploaded packs allowed. A successor took a newer view, and thus a longer round.
+  It won the contest by the packs' cursor, which stopped the writer that was closer to the end of its round.
+- **One fetch held that round for up to 10 s,** the timeout for a peer. Packs go to the replicas for a moment after each stall of the load, and a writer fetches those that it lacks from its peers in turn, the slow one included.
+- A writer that left service or became the leader just stopped, which cost 1.5 s, and 1 s more for each candidate that was down. A candidate that was behind could then take over.
+
+| Option | Outcome |
+|---|---|
+| Find an entry's packs from the claims' records | Not built. It gives the index, but not the time by which it was committed, which the lag and `--time` need. |
+| **Every replica samples its position and pack count each second** | Chosen. A writer with a backlog advances the log through its samples. The packs' writes overlap across them. It costs a linearizable read a second. |
+| Hedge each fetch after 0.5 s | Rejected. On a full link the hedges took its capacity: 7.8 s against 5.5 without them, in the test's first version. |
+| **Hedge only while the head gains no pack** | Chosen |
+| **A writer marks its last head as vacant; ranks are 0.5 s apart; a candidate that is behind withdraws** | Chosen. Without the last rule, its row below had 5.3 s. |
+
+`TestCrashBesideASlowReplicaStaysWithinTheMaximumLag` runs five archivers on injected time. The packs take 70% of each replica's link, and the writer's slows to half of their rate before the leader crashes.
+These are the largest lags that any replica reported, in seconds. Each column adds to the one before.
+
+| At the crash | Before | Samples | Hedges | Handover |
+|---|---|---|---|---|
+| The writer leaves service | 8.5 | 5.0 | 5.0 | 3.8 |
+| It crashes too | 8.5 | 5.0 | 5.0 | 4.8 |
+| It leaves during its contest | 4.5 | 3.9 | 3.9 | 3.5 |
+| Its successor becomes the leader | 6.9 | 4.9 | 4.9 | 3.5 |
+| It leaves, and the first candidate is down | 9.0 | 6.0 | 6.0 | 3.8 |
+| It leaves, and the first candidate's apply is 3 s behind | 11.0 | 7.0 | 7.0 | 3.8 |
+| It leaves, and a quarter of the fetches stall | 16.0, with three takeovers | 13.9 | 5.3 | 3.8 |
+
+The second row has little margin: a writer that already lags by 2 s and then crashes. A shorter timeout would replace healthy writers whenever the archive is slow. The gauge exceeds the real loss by up to the head's age, 1 s.
+
+With SeaweedFS on four busy cores, the longest delay from a seal to its log object, in seconds. No run had a violation.
+
+| Workload | Before | After |
+|---|---|---|
+| `archive-slow-writer`: the writer runs for a fifth of the time, and the leader is killed | 3.3, 2.6 | 2.8, 2.1 |
+| The same at 200 claims a second, where most packs go through the replicas | 2.8 | 2.6 |
+| `archive-damage` | | 2.3 |
+| `archive-outages`, beside a benchmark on the same cores | 40.8 | 26.5, 31.3 |
+
+So four cores do not reproduce run 23, and only a run at full size can confirm the fix there.
+
 ## A restore that is as fast as a rebuild
 
 I expected the replay to be the cost. It was the smaller part. The registry had 1M evicted claims in its checkpoint and 360,000 in the log after it, on four busy cores and with a directory as the archive.
