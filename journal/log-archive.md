@@ -174,7 +174,22 @@ I expected the replay to be the cost. It was the smaller part. The registry had 
 | `--on-replicas` | 7.6, 8.3, 7.8 |
 | The same with `--time`, halfway through the log | 6.6 |
 
-That is **1.3 times a rebuild**, and the difference is about the first election, which does not grow. Five replicas that download at once were not timed. During a peak the replay can be longer, because a checkpoint is limited to 32 MiB/s.
+That was **1.3 times a rebuild**, and the difference is about the first election, which does not grow. Five replicas that download at once were not timed. During a peak the replay can be longer, because a checkpoint is limited to 32 MiB/s.
+
+### The first election
+
+I took those 1.7 s for the price of a safe first start. Only 0.8 s are: the wait for replicas that the genesis file does not name, which a rebuild has too. The rest was the rule that a replica whose log starts at a snapshot
+lets the others campaign first. After a restore every log does, so all waited 0.6 to 1.2 s. At term 0 they now campaign after 50 to 100 ms, which changes only a timer.
+
+The state had 1M evicted claims, and only a few hundred entries after its checkpoint. Each time is from the process's start to its first linearizable read, in seconds, in alternating runs.
+
+| | Rebuild | Restore, before | Restore, after |
+|---|---|---|---|
+| With that change | 4.4, 4.1, 4.1 | 6.1, 5.4, 5.5 | 4.5, 5.1, 4.6 |
+| At 45708aac and later, with concurrent table files | 4.2, 5.2, 4.5 | | 5.0, 4.8, 4.6 |
+
+One restore spent 2.5 s on the checkpoint, 0.1 on the log, 0.13 on both passes of checksums, 0.25 on opening the stores again, 0.85 on that wait and 0.14 on the election. Three replicas that restored together on the same four cores took 7.3 s.
+I did not skip the wait. Without it, restored files that are installed a second time could start a cluster beside running replicas that were added since.
 
 The plan's genesis file is written before any state exists, so it takes the unfreezes from `--genesis`. Each replica compares them with its state, and refuses to start if they differ.
 
@@ -200,7 +215,11 @@ Once a day the writer now also reads that checkpoint and the log objects that a 
 | Range | The newest checkpoint and the log's end when the pass starts | Following each new checkpoint: under load the writer would read back all that it writes. All history: 221M objects take 320 days. |
 | Repair | A new checkpoint, as after a gap in the log. The lag grows until it is complete, which is what a restore could lose. | Writing the object again: the replicas have usually compacted those entries, and none has an earlier state. |
 
-An unmounted directory has empty listings, so the scrub reads the marker before it reports damage. Its cost under load was not measured.
+An unmounted directory has empty listings, so the scrub reads the marker before it reports damage.
+
+In a build that scrubs without a pause, at 600 claims a second on SeaweedFS, one profile of 10 s gave each scrub about 0.01 cores: 3.4% of the writer's CPU time for the packs, and 4.1% for the log. The read-back for eviction took 5.1%.
+That omits the HTTP connections' own goroutines. Reading a checkpoint of 619 MB from a directory at the full 32 MiB/s cost an idle writer 0.04 cores more than another follower. The limits are fixed, so neither grows with the rate of claims,
+except through larger packs.
 
 ## What remains
 
