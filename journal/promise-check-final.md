@@ -43,6 +43,7 @@ The packs' test lost power only *between* writes. `TestTornGroupLosesNoEarlierPa
 | Reads beside the previous commit, c93b879d; refutations verified ahead, c82e62e5; fewer pending ids, b770a2c4 | Every result equals that of one entry at a time | The registry's tests with every commit in the background and delayed, batches of 3 claims, generations of 2 ids, and the verifier for each refutation. Some also ran with the race detector. |
 | The verifier's claim, a6c8cb3e; the search of buffered writes, 64a86d62; the deferred scan of headers, 87df265b | The writer still checks settlements, freezes and revocations; each lookup verifies its header | Review |
 | Concurrent table files, 3406924b | A failed or torn restore leaves either state | The tests of snapshots, restores and upgrades with tables of 2 KiB. The build with small limits now has 128 KiB. |
+| The proof before the plan, ccf6d986 | The epochs are read before the source's call, and the required members after it | Review; the client's tests of claims with an early proof after one plan instead of 16. No test has a real unfreeze between the two. |
 | Packed outlines, 39d071c7 | Each wallet gets its own outline, and a short response fails | Review of both clients |
 | Assignments in a market crash, 2f86dac0 and a4097f92 | They only delay | Review; the runs below |
 | The ranking of endpoints, bc782ecf; the moved migrations, 398e5c05 | No change of behavior | Comparison |
@@ -51,7 +52,7 @@ The tests that those commits changed are as strict as before.
 
 ## Runs
 
-*Small* is the [build with small limits](../scripts/build-small-limits). The black box ran on five replicas and two gateways, each time followed by an audit and a restore from the archive.
+*Small* is the [build with small limits](../scripts/build-small-limits). The black box ran on five replicas and two gateways, each time followed by an audit and, with an archive, a restore.
 Its faults were kills of one, two or all replicas, pauses, one or two empty disks, a kill during a rebuild, handovers, a gateway's kill and an unmounted archive.
 
 | Run | Commit | Faults | Violations |
@@ -65,3 +66,32 @@ Its faults were kills of one, two or all replicas, pauses, one or two empty disk
 
 A market crash of 2,500 claims a second, 70% of them false, saturated the four cores. It had relays, 5 faulty watchers of 12, and a leader's kill. No false claim became final. The slowest refutation took 16.1 and 8.5 s at 83d6780e,
 and 10.9 and 9.6 s at 51291f00, so these runs cannot tell the versions apart.
+
+## The last check, at 3721534b
+
+It followed the last change to the product. The harness and the black box each record every request and response, and check the record against the [promises](../docs/guarantees.md):
+
+| Promise | The record must show |
+|---|---|
+| P1 | Every acknowledged claim is unchanged on every replica |
+| P2 | No window ran without a quorum, every acknowledged refutation won, and no final claim was refuted |
+| P3 | Each bond settled once, and the balances equal those from the feed |
+| P4 | Every forged member was refused |
+| P5 | Each read matches the feed at its commit index, and no refused write took effect |
+| P6 | No default `CLEAN` missed an attested liquidation |
+
+| Run | Seed | Faults | Violations |
+|---|---|---|---|
+| `faults` for 100 s at 200 claims a second, with two gateways | 93101 | 61 | 0 in 781,441 conditions |
+| Black box, small, with eviction, before and after `restore --keep-archive --on-replicas` | 93102, 93103 | 10; 11 | 0 in 832,361; 1,072,940 checks |
+| Kills, empty, old and damaged disks and membership changes, small | 93104 | 49 | 0 in 694,661 |
+| `archive-random-faults` on SeaweedFS | 93105 | 19 | 0 in 507,716 |
+| Black box with the real limits and no archive | 93106 | 12 | 0 in 1,032,946 |
+| `faults` with the client's routing | 93107 | 28 | 0 in 690,427 |
+| `quorum-loss`; `stale-tail`; `race-deadline` | 93108 | 4; 3; 0 | 0 in 267,670; 356,972; 115,375 |
+| A book of 10,000 claims of up to 1,000 members through `ClaimHistory`, with a leader's kill | 93109 | 1 | 0 in 114,265 |
+
+That is 198 faults and 6.5M conditions. Each audit had equal states and no violation. One false claim became final, in `race-deadline`, which has no watchers and refutes at the window's end on purpose.
+SeaweedFS's first start found a port in use, before any load. The simulation passed 400 new seeds of random faults and 60 of the packs at 54774aa3.
+
+**Not checked:** several chains under faults, a sharded source, the TypeScript client beyond review, Amazon's S3, and any rate above 2,500 claims a second.
