@@ -37,4 +37,4 @@ For today's design, start with [the whole book](whole-book-with-packs.md), [appl
 | Refutations | [Which watcher refutes](refutation-stagger.md), [market crash](market-crash.md) |
 | **Testing** | |
 | Tools | [History checker](history-checker.md), [fault injection](fault-injection.md), [checking P6](checking-p6.md), [time of the command's tests](command-test-time.md) |
-| Independent checks | [Black box](independent-check.md), [changed tests](test-review.md), [shards and leaders](promise-check-sharding-and-leaders.md), [apply and packs](promise-check-apply-and-packs.md), [the archive](review-of-the-archive.md), [decoded amounts](decoded-amounts-check.md), [lookback and summaries](promise-check-lookback-and-summaries.md), [eviction and snapshots](promise-check-eviction-and-snapshots.md), [power losses](power-losses-on-separate-machines.md), [smaller seals](promise-check-smaller-seals.md), [proofs, omissions and restores](review-of-proofs-omissions-and-restores.md), [the last changes](promise-check-final.md) |
+| Independent checks | [Black box](independent-check.md), [changed tests](test-review.md), [shards and leaders](promise-check-sharding-and-leaders.md), [apply and packs](promise-check-apply-and-packs.md), [the archive](review-of-the-archive.md), [decoded amounts](decoded-amounts-check.md), [lookback and summaries](promise-check-lookback-and-summaries.md), [eviction and snapshots](promise-check-eviction-and-snapshots.md), [power losses](power-losses-on-separate-machines.md), [smaller seals](promise-check-smaller-seals.md), [proofs, omissions and restores](review-of-proofs-omissions-and-restores.md), [the last changes](promise-check-final.md), [concurrent apply, assignments and the upgrade](review-of-apply-assignments-and-upgrade.md) |
