@@ -16,12 +16,21 @@ The registry refused that request, so no run could have shown it. But whoever sa
 
 `TestClaimHistorySignsNoRootThatOmitsAProvenEvent` failed before 40d5ccde. The check of a source's response now also uses the requested scope, and only the response's last height.
 
+A second model reviewed that fix, together with the proof before the plan, and found no defect: the plan is as linearizable as the call that it replaces, and an early proof passes the same check of its root.
+`bcr claim submit` uses that client, and `bcr claim sign` checks no omission, which is a known issue. The book's repeated verdicts (426afeca) weaken no check, but compare only the kind with that of the first verdict.
+
+## An unreadable object stopped the scrub
+
+The scrub took any read error other than "not found" for an outage, and repeated that read every 10 s. One object with a permanent error thus ended all scrubbing of the packs or of the log, with a warning and no alert.
+Skipping every failed read would have let an outage skip a whole pass. So an object now counts as unreadable if two reads fail and the marker is readable after each. `BcrArchiveDamaged` then fires, and the pass continues.
+A new checkpoint supersedes an unreadable object of the log. An unreadable pack is not rewritten, and never counts as lost or as read back, because a wrong diagnosis must not let the replicas evict it.
+
 ## Earlier changes
 
 | Change | Check | Result |
 |---|---|---|
 | Fences keep the backoff of elections, 6755e301 | Seed 56 without the fix; 301 new seeds, 5000 to 5300 | The test fails without it, at 6.3 s, and is stricter than before. **Two new seeds exceed its 4.2 s, with 5.0 and 5.6 s**, and three more exceed 3 s. So that limit guards the fixed seeds, and is no bound. No document promises one for three crash loops. |
-| The scrub of checkpoints, 33d840ca | Review of a handover, a vouch, a gap and a checkpoint in progress | Sound. An object with a permanent read error stops a pass with a warning, and raises no alert. |
+| The scrub of checkpoints, 33d840ca | Review of a handover, a vouch, a gap and a checkpoint in progress | Sound, apart from [an unreadable object](#an-unreadable-object-stopped-the-scrub) |
 | The lost-pack tests, 4eb3cd31 and 48e9f8f8 | Comparison | As strict. They no longer require an error for a lost pack, but its kept positions and its number in the state. |
 | The book's feed check from the first sample, 1aa521da; the last sample, cad4303a | Comparison | As strict for the book: a seal before that sample fails as missing. Keepers' claims from before the load are no longer checked. |
 | The removal of the event version, 1fff7b3b | Review of the seal's 21 numbers, the row and the condition; both clients' order | Sound, apart from the root |
@@ -69,7 +78,7 @@ and 10.9 and 9.6 s at 51291f00, so these runs cannot tell the versions apart.
 
 ## The last check, at 3721534b
 
-It followed the last change to the product. The harness and the black box each record every request and response, and check the record against the [promises](../docs/guarantees.md):
+It followed the last change to the product, apart from that of the scrub. The harness and the black box each record every request and response, and check the record against the [promises](../docs/guarantees.md):
 
 | Promise | The record must show |
 |---|---|

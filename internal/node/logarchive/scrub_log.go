@@ -43,7 +43,7 @@ func (u *upload) scrubLog(ctx context.Context) (delay time.Duration, _ error) {
 	if err == nil {
 		err = u.checkLog(ctx, &pass, beginRead)
 	}
-	if errors.Is(err, errDamaged) || errors.Is(err, archive.ErrNotFound) {
+	if errors.Is(err, errDamaged) || errors.Is(err, errUnreadable) || errors.Is(err, archive.ErrNotFound) {
 		if _, err := getBytes(ctx, u.store.bucket, archive.MarkerKey, 1); err != nil { // An unmounted directory has empty listings.
 			return 0, err
 		}
@@ -68,14 +68,14 @@ func (u *upload) checkCheckpoint(ctx context.Context, pass *logScrub, beginRead 
 	}
 	name := slices.MaxFunc(names, func(left, right checkpointName) int { return cmp.Compare(left.unixMs, right.unixMs) })
 	var manifest checkpointManifest
-	if err := u.store.getJSON(ctx, checkpointsDirectory+name.String(), &manifest); err != nil {
+	if err := readTwice(ctx, u.store.bucket, func() error { return u.store.getJSON(ctx, checkpointsDirectory+name.String(), &manifest) }); err != nil {
 		return err
 	}
 	for ; pass.PartCount < manifest.PartCount; pass.PartCount++ {
 		if err := beginRead(); err != nil {
 			return err
 		}
-		if _, err := u.store.getObject(ctx, name.getPartKey(pass.PartCount)); err != nil {
+		if _, err := u.readObject(ctx, name.getPartKey(pass.PartCount)); err != nil {
 			return err
 		}
 	}
@@ -98,7 +98,7 @@ func (u *upload) checkLog(ctx context.Context, pass *logScrub, beginRead func() 
 			if err := beginRead(); err != nil {
 				return err
 			}
-			content, err := u.store.getObject(ctx, name.getKey())
+			content, err := u.readObject(ctx, name.getKey())
 			if err == nil {
 				_, err = u.store.decodeChunk(name, content)
 			}
@@ -109,4 +109,12 @@ func (u *upload) checkLog(ctx context.Context, pass *logScrub, beginRead func() 
 		}
 	}
 	return nil
+}
+
+func (u *upload) readObject(ctx context.Context, key string) (content []byte, _ error) {
+	err := readTwice(ctx, u.store.bucket, func() (err error) {
+		content, err = u.store.getObject(ctx, key)
+		return err
+	})
+	return content, err
 }

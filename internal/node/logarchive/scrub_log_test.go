@@ -58,7 +58,7 @@ func (a *testArchive) requireDamagedCount(expected int) {
 func TestScrubSupersedesEachMissingOrDamagedObjectOfARestore(t *testing.T) {
 	for _, pattern := range []string{"checkpoints/*", "checkpoint-parts/*/0", "log/0/*", "log/1/*"} {
 		for name, damageFile := range map[string]func(string) error{
-			"missing": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 12) },
+			"missing": os.Remove, "unreadable": makeUnreadable, "truncated": func(path string) error { return os.Truncate(path, 12) },
 		} {
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				t.Parallel()

@@ -27,6 +27,22 @@ const (
 // errIrreparable means that the archive has answered, and that no reachable replica has an intact copy either.
 var errIrreparable = errors.New("it is missing or damaged in the archive, and no replica supplies a copy")
 
+// errUnreadable means that the reads of one object fail while the archive serves its marker.
+var errUnreadable = errors.New("the archive answers, but cannot read this object")
+
+// readTwice repeats a read that has failed without an answer about the object. It adds errUnreadable if the marker is readable after both failures.
+func readTwice(ctx context.Context, bucket *archive.Bucket, read func() error) (err error) {
+	for range 2 {
+		if err = read(); err == nil || errors.Is(err, errDamaged) || errors.Is(err, archive.ErrNotFound) {
+			return err
+		}
+		if _, markerErr := getBytes(ctx, bucket, archive.MarkerKey, 1); markerErr != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", errUnreadable, err)
+}
+
 // repeatTask runs step until ctx ends. A failure does not end the upload, because a restore does not depend on step.
 func (u *upload) repeatTask(ctx context.Context, name string, step func(context.Context) (delay time.Duration, _ error)) error {
 	for {
@@ -144,18 +160,26 @@ func (u *upload) scrubPack(ctx context.Context) (delay time.Duration, _ error) {
 	}
 	if errors.Is(err, errIrreparable) {
 		u.logLoss(packs[0], err)
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, errUnreadable) {
 		return 0, err
 	}
 	u.editHead(func(h *head) { h.ScrubbedNumber = packs[0].Number })
 	return scrubReadDuration, nil
 }
 
-// checkPack returns nil once it has read an intact object of pack. It replaces a missing or damaged one.
+// checkPack returns nil once it has read an intact object of pack. It replaces a missing or damaged one, and only reports an unreadable one.
 func (u *upload) checkPack(ctx context.Context, bucket *archive.Bucket, pack registry.Pack) error {
 	key := archive.GetPackKey(pack.Name)
 	readObject := func() (isIntact bool, _ error) {
-		content, err := getBytes(ctx, bucket, key, packcodec.MaxBytes)
+		var content []byte
+		err := readTwice(ctx, bucket, func() (err error) {
+			content, err = getBytes(ctx, bucket, key, packcodec.MaxBytes)
+			return err
+		})
+		if errors.Is(err, errUnreadable) {
+			u.damagedObjects.Inc()
+			u.config.Logger.Error("a pack is unreadable in the archive", "key", key, "number", pack.Number, "error", err)
+		}
 		if errors.Is(err, archive.ErrNotFound) {
 			return false, nil
 		}

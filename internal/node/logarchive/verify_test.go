@@ -210,3 +210,49 @@ func TestScrubRepairsWhatItCanAndContinuesPastTheRest(t *testing.T) {
 	require.FileExists(t, f.getObjectPath(2))
 	require.Equal(t, 3, getCounterValue(t, f.damagedObjects))
 }
+
+// makeUnreadable replaces a file with a link to itself, which no user can read.
+func makeUnreadable(path string) error { return cmp.Or(os.Remove(path), os.Symlink(path, path)) }
+
+func TestScrubCountsAnUnreadablePackAndContinues(t *testing.T) {
+	f := newPackFixture(t, true)
+	require.NoError(t, cmp.Or(makeUnreadable(f.getObjectPath(0)), os.Remove(f.getObjectPath(2))))
+	for range f.packs {
+		_, err := f.scrubPack(t.Context())
+		require.NoError(t, err)
+	}
+	require.FileExists(t, f.getObjectPath(2))
+	require.Equal(t, 2, getCounterValue(t, f.damagedObjects))
+
+	number, err := f.verifyOnce(t)
+	require.ErrorContains(t, err, archive.GetPackKey(f.packs[0].Name))
+	require.Zero(t, number, "the replicas must keep an unreadable pack")
+}
+
+func TestOnlyARepeatedFailureBesideAReadableMarkerIsUnreadable(t *testing.T) {
+	for name, test := range map[string]struct {
+		failureCount, outageAtRead int
+		isUnreadable               bool
+	}{
+		"one failure":                  {failureCount: 1},
+		"two failures":                 {failureCount: 2, isUnreadable: true},
+		"an outage at the first read":  {failureCount: 2, outageAtRead: 1},
+		"an outage at the second read": {failureCount: 2, outageAtRead: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, readCount := newArchive(t), 0
+			require.NoError(t, a.store.bucket.Initialize(t.Context()))
+			err := readTwice(t.Context(), a.store.bucket, func() error {
+				if readCount++; readCount == test.outageAtRead {
+					require.NoError(t, os.RemoveAll(a.directory))
+				}
+				if readCount > test.failureCount {
+					return nil
+				}
+				return os.ErrPermission
+			})
+			require.Equal(t, test.failureCount == 2, err != nil)
+			require.Equal(t, test.isUnreadable, errors.Is(err, errUnreadable))
+		})
+	}
+}
