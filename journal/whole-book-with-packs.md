@@ -313,10 +313,10 @@ Run 24 sealed these thousands of claims a second:
    No rate above 50,000 is sustained through a crash: the first 20 s at about 65,000 carry the mean.
 2. **Apply takes 8 to 13 µs on these machines,** against 4.1 to 4.4 in its benchmark. A returning replica's apply thread computed for 62% of the time. In a trace of 1.5 s it waited 0.17 s for Pebble's write buffer, mostly to load
    a refuted claim, and 0.12 s for a processor. Beside it, compactions took 22% of the process, and reading the 40M headers again 13%.
-3. **With packs on the replicas, the pacing ignores the returning replica's disk.** In run 25 its pack writer's queue was full, so its requests for the packs that it needs before it serves failed 11 times. It applied the log in 14.5 s,
-   and had those packs 5 s later, when the load ended. This is a known issue.
+3. **With packs on the replicas, the pacing ignores the returning replica's disk.** In run 25 its pack writer's queue was full, so its requests for the packs that it needs before it serves failed 11 times. It served when the load ended.
+   [That is fixed](catch-up.md#a-return-beside-saturated-disks).
 4. **The archive's lag survives the handover.** In run 23 the leader's crash came while the uploader was leaving service. Three replicas took over in turn, 4 s apart, and each started from the same log index, although the packs' cursor advanced.
-   I did not find what held the log's. This is a known issue again.
+   The [cause](log-archive.md) was found later.
 5. **Cold sources.** In run 19 they still read 12 MB/s from their disks, and the first seven seconds sealed 39,000 to 51,000 a second.
 
 ### A market crash
@@ -325,7 +325,7 @@ At 539d575f, with packs on the replicas, a book of 400,000 claims with `false_sh
 
 It settled **11,683 claims and about 7,000 refutations a second** (target 10,000), which is 58% of the offer (target 80%). The slowest refutation took 1.73 s, and no check failed. So more processors are not enough,
 against the [guess from one machine](market-crash.md#duplicates-and-bursts): sources, gateways and watchers were 59 to 71% idle. The rate swung between 3,000 and 19,000 from one second to the next, and the median sweep took 1.1 s, which suggests
-that the limit on seals for late watchers set it. Apply took 60 to 90 µs for each refutation, with its share of the seals, and was busy for half of the run. The leader got 1.5 requests for each refutation that it accepted.
+that the limit on seals for late watchers set it. That guess was [wrong](market-crash.md#the-limit). Apply took 60 to 90 µs for each refutation, with its share of the seals, and was busy for half of the run. The leader got 1.5 requests for each refutation that it accepted.
 
 ### A rebuild of 6M claims under load
 
@@ -339,3 +339,83 @@ sent 188 MB/s in the mean. The archive's lag stayed within 3.2 s. The only faile
 
 **Question.** A returning replica now applies faster and needs no pack before it serves, and the archive's upload is handed over sooner. Does each route reach its target in every run, against 51291f00 in alternation?
 The same machines answer four further questions that need more processors than one has: a market crash with two copies of each shard, 100,000 verdicts a second beside the book, the copy of a rebuild, and etcd's rate.
+
+The 62 machines had the fifth round's roles, and none was selected or replaced. One sent 292 MB/s, and three wrote 332 to 384 MB/s for 10 GB. Shard 0 built the chain in 409 and 452 s. The sources stayed at f6c68f59, and read their files
+before each run. From run 27 on, the replicas kept their headers between runs, which shortens only the untimed start. The new code is 3721534b, and the old 51291f00. After run 28 I moved the crash forward, because that load had ended before the leader returned.
+Runs 29 to 33 have the crash, the absence and the whole return within the load.
+
+| | Run 26 | Run 27 | Run 28 | Run 29 | Run 30 | Run 31 | Run 32 | Run 33 |
+|---|---|---|---|---|---|---|---|---|
+| Code | New | *Old* | New | New | *Old* | New | New | New |
+| Packs go to | Archive | Archive | Archive | Archive | Archive | Archive | Replicas | Archive |
+| Offered a second; borrowers | No limit; 24,000 | The same | The same | The same | The same | The same | No limit; 15,600 | 55,000; 24,000 |
+| The leader is killed at, s | 20 | 20 | 20 | 5 | 5 | 5 | 10 | 10 |
+| Time, less one window, s | 36.4 | 48.9 | 23.9 | 35.4 | 30.3 | 31.0 | 38.4 | 37.8 |
+| Claims a second | 54,993 | 40,941 | 83,511 | 56,513 | 66,110 | 64,476 | 52,029 | 52,927 |
+| Members a second | 8.4M | 6.3M | 12.8M | 8.6M | 10.1M | 9.9M | 8.0M | 8.1M |
+| Wrong claims, verdicts or balances | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Slowest refutation, s (at most 2) | 0.72 | 0.77 | 0.65 | 0.75 | 0.71 | 0.76 | 0.71 | 0.49 |
+| The killed replica serves after it answers, s (10) | 6.9 | 9.9 | 3.2, without load | 8.3 | 7.7 | 8.1 | 6.7 | 5.9 |
+| Largest lag of a watcher, s (5) | **5.6** | 2.1 | 4.4 | 1.9 | **27.5** | **14.2** | **7.8** | 1.6 |
+| **Counts as capacity** | No | Yes | Yes, but has no return under load | Yes | No | No | No | Yes |
+| Times the limit | 2.0 | 2.7 | 1.3 | 2.0 | 1.7 | 1.7 | 1.5 | 2.1 |
+| The archive's longest lag, s (5) | 2.2 | 2.2 | 1.8 | 2.0 | 2.2 | 2.1 | | 1.9 |
+| Worst share withheld from a replica; a watcher, % | 7; 46 | 24; 45 | 4; 42 | 12; 46 | 5; 45 | 8; 55 | 4; 49 | 6; 47 |
+| Apply on the replicas that stayed up, µs a claim | 5.3 to 7.1 | 6.7 to 9.0 | 5.6 to 7.4 | 6.9 to 8.3 | 7.4 to 8.6 | 7.2 to 9.1 | 8.1 to 9.2 | 5.7 to 7.5 |
+| Replicas' CPU µs a claim | 345 | 403 | 302 | 349 | 352 | 360 | 413 | 338 |
+
+**Through the archive, 50,000 is met through a crash and its return,** by runs 29 and 33. The two other such runs of the new code were as fast, and failed the watchers' check. With packs on the replicas, the only run reached 52,029, and the return
+that failed in run 25 took 6.7 s, of which 40 ms were for packs. It also failed the watchers' check, so **the only run by that route that passed every check at over 30,000 is still run 20**, of an earlier commit.
+
+**These runs do not show that the new code is faster.** The old code's two runs enclose the new code's range, and its best is 29% above its best of the fifth round. So the machines probably account for most of the gain: their apply took 7 to 9 µs, against 8 to 13.
+The changes' gains by themselves are those measured on one machine: [apply](returning-replica.md), [the packs of a return](catch-up.md#a-return-beside-saturated-disks) and [the proof before the plan](claim-cycle.md).
+
+Three more runs gave no result, and took the time of a third run of the old code and of two more with packs on the replicas. In one I had left the generators too little time to prepare. In one, a slow replica delayed the start by 30 s.
+In one, the gateways were not ready 54 s after they began to listen, against about 20 s otherwise, and I did not find the cause. One of twelve downloads of the index failed while it wrote a segment. I kept only the start of that error, and its repetition succeeded.
+
+The limits are the fifth round's, which assume the fastest disks and links that were measured: 26 s for a replica's disk, and 18 s for the gateways' links. The gateways received 296 MB/s each in run 28, and the replicas wrote about 370 MB/s in run 32,
+so both routes ran at the rates of this round's machines while no replica was returning.
+
+| Phase, p50; p99 in ms | Run 32 | Run 29 | Run 29: half; 90%; all of the generators had finished, s |
+|---|---|---|---|
+| Prove | 29; 201 | 40; 294 | 33.9; 34.0; 34.2 |
+| Plan and omission check, mostly one call | 51; 252 | 46; 238 | 33.9; 34.0; 34.3 |
+| Upload, verify and commit | 123; 1,044 | 176; 909 | 34.3; 34.4; 34.8 |
+| Sweep | 343; 777 | 502; 1,004 | 34.7; 34.7; 34.8 |
+| Refute | 108; 424 | 120; 566 | 34.4; 34.5; 34.6 |
+| Settle, beyond the window | 979; 1,396 | 735; 1,458 | 44.9; 45.2; 45.4 |
+| Verdict | 51; 277 | 21; 291 | 44.9; 45.2; 45.4 |
+
+The tail is at most 0.4 s. In run 29 the open claims drained in one window, and every other backlog within a second. In run 32 the returned replica had its missing packs 10 s after the last seal.
+
+| Role in run 32; run 29 | Computing, % | Sending | Disk wait | Stolen: mean (worst) | Waiting | MB/s in, out | CPU µs a claim | Target |
+|---|---|---|---|---|---|---|---|---|
+| Replicas | 35; 33 | 31; 22 | 4; 1 | 2 (4); 5 (12) | 27; 39 | 283, 65; 73, 73 | 413; 349 | 350 |
+| Sources | 23; 24 | 10; 9 | 0 | 11 (50); 8 (49) | 56; 59 | 7, 114; 7, 125 | 660; 619 | 300 |
+| Gateways | 26; 28 | 20; 19 | 0 | 10 (43); 6 (16) | 44; 48 | 180, 164; 198, 87 | 485; 447 | 200 |
+| Watchers | 30; 31 | 6; 6 | 0 | 14 (49); 10 (46) | 49; 54 | 42, 1; 46, 1 | 649; 590 | 120 |
+| Generators | 29; 30 | 21; 22 | 0 | 10 (38); 7 (30) | 40; 42 | 154, 159; 168, 178 | 674; 647 | 150 |
+| SeaweedFS, run 29 | 19 in all | | 1 | 5 (12) | 75 | 47, 8 | | |
+
+### What stands in the way of more
+
+1. **Backup watchers on slow machines.** Every failed check was of one or two machines whose host withheld 31 to 55%, and which were under 11% idle. Their 25 backups had no key, so no watermark waited for them, and the registry did not slow down for them.
+   Once behind, they [catch up slowly](sweep-backlog.md), which is a known issue. At a steady 55,000 they kept up.
+2. **The crash costs about 8 to 12 s.** Five replicas seal 85,000 to 98,000 claims a second. In run 29 the leader held the log at 25,000 to 30,000 for much of the absence and the return, which the machines spent waiting.
+3. **The gateways' links** are the limit before the crash, and a replica's disk by the other route.
+
+### Beside the book
+
+Each is one run of 3721534b on the same machines, without a crash.
+
+| Question | Load | Result | Target |
+|---|---|---|---|
+| Verdicts beside 70% of run 29's rate | 39,000 claims a second, each with its verdict, and 66,000 repeated verdicts a second, open-loop, for 40 s | About 105,000 verdicts a second. The repeated ones took 20 ms at p50 and **58 ms** at p99, from their scheduled time. Every replica was at least 39% idle. | 100,000 at 50 ms |
+| A rebuild of 6M evicted claims | 39,000 claims a second for 51 s | It served after 91 s, of which the last 42 had no claims. Under load it copied **123 MB/s**, and 150 afterwards. Its host withheld 29%. | 120 s; 70% of the spare link |
+| A market crash, with two copies of each shard | 400,000 claims, 60% false, offered at 20,000 a second | **8,625** claims and **5,200** refutations a second, which is **43%**. The slowest took 1.86 s, and no check failed. | 10,000; 80%; 2 s |
+| [etcd](../bench/etcd/README.md) on the replicas' machines, storing the requests of one generator | 256, 1,024 and 4,096 writers, 8 s each | 3,090, 3,620 and 3,585 puts a second | |
+
+- The verdicts' p99 was 1,225 ms with the generator on the replicas' machine, so that figure was the generator's. I did not trace the remaining 58 ms.
+- The [faster copy](rebuild.md#the-speed-of-the-copy) that loopback showed did not appear: the fifth round had 170 MB/s. The receiver was 44% idle, and the run cannot separate its slow host from the code.
+- The market crash is worse than the [three runs on 32 machines](market-crash.md#on-separate-machines). Its leader was on that same slow host, which now withheld 41%. Its apply took 27 s in all, against 7 s on the others, and it led for 40 s of 46.
+  A slow leader that still credits the clock is not replaced, so it sets the pace.
