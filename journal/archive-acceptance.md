@@ -6,8 +6,8 @@ Each target for long histories, with its evidence. Runs used four cores of a bus
 
 | Requirement | Evidence | Result |
 |---|---|---|
-| An empty replica serves 6M claims within 120 s, under 70% of the peak | [74 s on separate machines](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load), at 35,000 claims a second, and [91 s](whole-book-with-packs.md#beside-the-book) at 39,000. The loads ended 18 and 42 s before that. | Met in two runs, whose load was shorter than the rebuild |
-| It copies at 70% of the spare link or disk | 275 MB/s within one process, where the scan and the table writer each take one thread. [170 MB/s in that run](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load), and 123 MB/s in the second, on a slow host. | Missed: 42 to 50% of the link |
+| An empty replica serves 6M claims within 120 s, under 70% of the peak | [74 s on separate machines](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load), at 35,000 claims a second, and [91 s](whole-book-with-packs.md#beside-the-book) at 39,000. The loads ended 18 and 45 s before that. | Met in two runs, whose load was shorter than the rebuild |
+| It copies at 70% of the spare link or disk | 275 MB/s within one process, where the scan and the table writer each take one thread. [170 MB/s in that run](whole-book-with-packs.md#a-rebuild-of-6m-claims-under-load), and 120 MB/s in the second, on a slow host. | Missed: 41 to 50% of the link |
 | Hot bytes a claim | 665 MiB on disk for 1M evicted claims of the standard mix. A further claim adds 1.2 kB to a snapshot, of which 0.5 kB are positions. | Reported |
 | Ten times as many large claims take at most twice as long | 8.2, 6.6, 6.2 s against 5.1, 3.8, 4.1 s, alternating, for 1M claims: 1.5 to 1.7 times | Met |
 | A returning replica copies at most 1.5 times the state that it missed | `BenchmarkSnapshot -retained 200000`: 1.06 to 1.12 times, for 6 to 23 MB. With 1M claims it was 1.05 to 1.14 times, for 13 to 128 MB. The target's case is missed *state*, so the 1.55 to 1.9 times of the smaller log are no miss. While the log is retained, the replica copies that instead. | Met |

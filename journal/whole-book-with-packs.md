@@ -367,7 +367,7 @@ Runs 29 to 33 have the crash, the absence and the whole return within the load.
 **Through the archive, 50,000 is met through a crash and its return,** by runs 29 and 33. The two other such runs of the new code were as fast, and failed the watchers' check. With packs on the replicas, the only run reached 52,029, and the return
 that failed in run 25 took 6.7 s, of which 40 ms were for packs. It also failed the watchers' check, so **the only run by that route that passed every check at over 30,000 is still run 20**, of an earlier commit.
 
-**These runs do not show that the new code is faster.** The old code's two runs enclose the new code's range, and its best is 29% above its best of the fifth round. So the machines probably account for most of the gain: their apply took 7 to 9 µs, against 8 to 13.
+**These runs do not show that the new code is faster.** Apart from run 28, the two runs of the old code enclose those of the new, and its best is 29% above its best of the fifth round. So the machines probably account for most of the gain: their apply took 7 to 9 µs, against 8 to 13.
 The changes' gains by themselves are those measured on one machine: [apply](returning-replica.md), [the packs of a return](catch-up.md#a-return-beside-saturated-disks) and [the proof before the plan](claim-cycle.md).
 
 Three more runs gave no result, and took the time of a third run of the old code and of two more with packs on the replicas. In one I had left the generators too little time to prepare. In one, a slow replica delayed the start by 30 s.
@@ -411,7 +411,7 @@ Each is one run of 3721534b on the same machines, without a crash.
 | Question | Load | Result | Target |
 |---|---|---|---|
 | Verdicts beside 70% of run 29's rate | 39,000 claims a second, each with its verdict, and 66,000 repeated verdicts a second, open-loop, for 40 s | About 105,000 verdicts a second. The repeated ones took 20 ms at p50 and **58 ms** at p99, from their scheduled time. Every replica was at least 39% idle. | 100,000 at 50 ms |
-| A rebuild of 6M evicted claims | 39,000 claims a second for 51 s | It served after 91 s, of which the last 42 had no claims. Under load it copied **123 MB/s**, and 150 afterwards. Its host withheld 29%. | 120 s; 70% of the spare link |
+| A rebuild of 6M evicted claims | 39,000 claims a second for 51 s | It served after 91 s, of which the last 45 had no claims. Under load it copied **120 MB/s**, and 145 afterwards. Its host withheld 29%. | 120 s; 70% of the spare link |
 | A market crash, with two copies of each shard | 400,000 claims, 60% false, offered at 20,000 a second | **8,625** claims and **5,200** refutations a second, which is **43%**. The slowest took 1.86 s, and no check failed. | 10,000; 80%; 2 s |
 | [etcd](../bench/etcd/README.md) on the replicas' machines, storing the requests of one generator | 256, 1,024 and 4,096 writers, 8 s each | 3,090, 3,620 and 3,585 puts a second | |
 
