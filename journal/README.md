@@ -9,7 +9,7 @@ For today's design, start with [the whole book](whole-book-with-packs.md), [appl
 |---|---|
 | **Measurements** | |
 | The main job | [Baseline](baseline.md), [method](measuring-the-main-job.md), [capacity](capacity.md), [load generator](load-generator.md), [scaling by 100](scaling.md) |
-| The whole book | [Workload](full-book-workload.md), [on separate machines](whole-book-on-separate-machines.md), [with packs](whole-book-with-packs.md), [on one machine](whole-book-on-one-machine.md), [the replicas' CPU time](replica-cpu.md), [a borrower's cycle](claim-cycle.md) |
+| The whole book | [Workload](full-book-workload.md), [on separate machines](whole-book-on-separate-machines.md), [with packs](whole-book-with-packs.md), [on one machine](whole-book-on-one-machine.md), [the replicas' CPU time](replica-cpu.md), [a borrower's cycle](claim-cycle.md), [the other figures of v0.6.0](figures-v0.6.0.md) |
 | Earlier releases | [v0.2.0](figures-v0.2.0.md), [cost of the bug fixes](cost-of-the-fixes.md), [v0.5.0](figures-v0.5.0.md), [source lines since then](source-lines.md) |
 | **Claims** | |
 | Protocol | [Challenge game and absence proof](challenge-game.md), [hashing](hashing.md), [head confirmation](head-confirmation.md) |

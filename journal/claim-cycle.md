@@ -69,6 +69,9 @@ The replicas are half of that, and their profile is flat: peer connections take 
 A second series, on another machine and after one warm-up of each, alternated 838f8c8a with v0.5.0: **9,967, 10,362 and 9,800** against 2,176, 2,395 and 2,314 (warm-ups: 9,467 and 1,916). No run had a violation.
 So three of the six timed runs miss the target.
 
+[A third series](whole-book-on-one-machine.md#third-measurement) alternated 3721534b, which has the changes below, with v0.5.0: **8,930, 7,238** and 10,665 against 2,043, 1,758 and 2,367.
+The host withheld 9, 14 and 0% of the cores in the new code's runs. The last took 2,281 µs a claim. No run had a violation.
+
 ## Rejected: the omission check before the proof
 
 A claim makes four calls of replicas, and the check after the proof is one. In 612a0f33 the plan listed the required members, and a claim without a plan read them beside its proof. An event can be

@@ -1,6 +1,6 @@
 # The whole book on one machine
 
-Both targets for one machine are missed: in the [second measurement](#second-measurement), `end-to-end` reaches 8,567 to 8,909 claims a second of 10,000, and `full-book` 10,181 and 10,828 of 20,000. No completed run had a violation.
+In the [third measurement](#third-measurement), `full-book` reaches at most 14,023 claims a second, and misses its 20,000. `end-to-end` exceeds its 10,000 in the one run of three from which the host withheld no cores. No completed run had a violation.
 All runs are from a quiet machine of 32 cores (AMD EPYC, virtual, 128 GiB). Its host had other tenants, so the tables give the time for which its cores waited for the host's.
 
 ## First measurement
@@ -146,3 +146,63 @@ The replicas' gain in `end-to-end` does not appear here, and the client is 10 to
 
 20,000 claims a second allow 1,600 µs a claim, so the sum must fall by another 39%. Source, client and watchers take 1,550 without any replica, and every role is at 7 to 10 times its roofline.
 No single role's gain suffices. These runs took no profiles.
+
+## Third measurement
+
+The commit is 3721534b, on one machine without AVX-512. Each of three rounds ran `end-to-end` on a05afb7, then on 3721534b, and then `full-book`, without warm-up. The commands are the same, but all chains were in tmpfs.
+The build, the plan and the three chains took 697 s, concurrently. *Steal* is the share of the 32 cores that the host withheld during the load, from `/proc/stat`. The rates fall as it rises.
+
+### `end-to-end`
+
+| Commit | Claims/s (lower of sealed and settled) | Settled/s | Slowest refutation, ms | p99 of seal; verdict, ms | CPU µs a claim: replicas; source; generator; watchers | Cores used | Steal, % |
+|---|---|---|---|---|---|---|---|
+| a05afb7 | 2,043 | 2,436 | 579 | 1,383; 181 | 8,512; 1,583; 1,273; 1,371 | 26.8 | 3 |
+| 3721534b | **8,930** | 8,930 | 190 | 117; 34 | 1,367; 386; 393; 311 | 22.8 | 9 |
+| a05afb7 | 1,758 | 1,954 | 647 | 1,554; 252 | 8,382; 1,685; 1,448; 1,665 | 23.8 | 15 |
+| 3721534b | **7,238** | 7,238 | 436 | 139; 43 | 1,549; 424; 450; 361 | 21.7 | 14 |
+| a05afb7 | 2,367 | 2,581 | 413 | 1,345; 150 | 7,914; 1,495; 1,172; 1,274 | 29.0 | 0 |
+| 3721534b | 10,665 | 10,899 | 197 | 117; 22 | 1,253; 366; 375; 287 | 24.9 | 0 |
+
+Each pair gains 4.1 to 4.5 times. The median misses the target.
+
+### `full-book`
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Time for 2M claims, s; times the limit | 245; 11.7 | 143; 6.8 | 145; 6.9 |
+| Claims a second | **8,162** | **14,023** | **13,837** |
+| Violations, including capacity checks | 0 | 0 | 0 |
+| Half; 90%; all sealed; last verdict, s | 151; 230; 244; 255 | 73; 129; 142; 153 | 73; 132; 144; 155 |
+| Killed leader: down; answering; in service, s | 109; 124; 129 | 51; 63; 67 | 50; 64; 69 |
+| Leaders, of which the kill explains two | 2 | 3 | 3 |
+| Largest lag of a watcher, s | 2.4 | 0.9 | 0.6 |
+| Largest resident memory of a replica, MiB | 4,434 | 4,844 | 4,827 |
+| `/proc/stat` until the last verdict, %: user; kernel and interrupts; disk wait; idle; steal | 48; 9; 4; 14; 25 | 69; 9; 5; 16; 0 | 73; 10; 3; 14; 0 |
+
+| Phase: p50; p99; maximum, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Plan, where it is [a call of its own](claim-cycle.md#the-proof-before-the-plan) | 0; 68; 982 | 0; 40; 610 | 0; 48; 575 |
+| Prove | 44; 701; 3,612 | 15; 278; 1,433 | 21; 301; 3,483 |
+| Omission check | 98; 474; 1,582 | 46; 199; 773 | 56; 214; 1,122 |
+| Upload, verify and commit | 192; 1,079; 4,401 | 104; 1,039; 9,757 | 113; 997; 5,535 |
+| The whole seal | 415; 1,545; 4,885 | 208; 1,112; 9,856 | 235; 1,107; 5,613 |
+| Sweep | 495; 1,270; 1,601 | 334; 652; 1,197 | 350; 669; 1,516 |
+| Refute | 163; 634; 1,108 | 93; 307; 991 | 102; 300; 1,177 |
+| Settle | 716; 2,685; 2,952 | 643; 2,603; 2,713 | 649; 2,803; 2,974 |
+| Verdict | 88; 493; 1,383 | 38; 173; 461 | 48; 206; 495 |
+
+| CPU time a claim, µs | Roofline | Best earlier run | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|
+| Source | 62 | 605 | 601 | 467 | 503 |
+| Client, with the generator | 64 | 461 | 446 | 354 | 363 |
+| Five replicas, with the verification that gateways would do | 41 + 108 | 1,066 | 975 | 717 | 754 |
+| 300 watchers | 60 | 484 | 520 | 362 | 399 |
+| Sum | 335 | 2,616 | 2,542 | 1,900 | 2,019 |
+
+### The limit, and what stands in the way
+
+The limit is still 21 s, and the processors still set the time: run 2's CPU time alone is 119 s of 32 cores. There is no long tail: the last tenth of the seals took under a tenth of the time.
+
+20,000 claims a second allow 1,600 µs a claim, so the sum must fall by another 16% even if no core is ever idle. At the 27 cores that run 2 used, it must fall by 30%. Every role is at 5 to 8 times its roofline.
+
+Two figures are worse than in the second measurement: the slowest seal (4.9 to 9.9 s, against 3.9), and the settlement's p99 (2.6 to 2.8 s, against 1.2 to 1.7). I did not find their causes or that of the third leader. These runs kept no logs or profiles.
