@@ -418,4 +418,6 @@ Each is one run of 3721534b on the same machines, without a crash.
 - The verdicts' p99 was 1,225 ms with the generator on the replicas' machine, so that figure was the generator's. I did not trace the remaining 58 ms.
 - The [faster copy](rebuild.md#the-speed-of-the-copy) that loopback showed did not appear: the fifth round had 170 MB/s. The receiver was 44% idle, and the run cannot separate its slow host from the code.
 - The market crash is worse than the [three runs on 32 machines](market-crash.md#on-separate-machines). Its leader was on that same slow host, which now withheld 41%. Its apply took 27 s in all, against 7 s on the others, and it led for 40 s of 46.
-  A slow leader that still credits the clock is not replaced, so it sets the pace.
+  I inferred that a slow leader which still credits the clock is not replaced, and so sets the pace. The simulation refutes that for a slow apply alone (one seed, 45 s of open-loop load, four replicas that apply 16,000 claims a second
+  and a leader that applies 4,000). At 6,400, 9,600 and 12,800 offered, the cluster answered over 99%, as it did with that replica as a follower. The leader left service within 3.4 s, and lost leadership after 22, 10 and 6.5 s.
+  At 4,320, just above its capacity, it kept leading, and the cluster answered 89%, against 90% with it as a follower. The simulation slowed none of the leader's other work, so the cause of this run's rate is not known.
