@@ -81,3 +81,18 @@ As before, the source discarded unsynced tails of its index. With the small reta
 
 With large claims, the longest write gaps were 3.1 and 3.2 s, against 2.5 to 2.8 s in series 2 and 3. The schedules and the machines differ, so these single runs do not show whether the code is the cause.
 The list under "Not checked" still applies.
+
+## Repeat on 48b76b0a
+
+After series 5, apply became concurrent, and the snapshots' tables, the packs, the archive's uploader and its scrub changed. Do the promises still hold? Series 6 repeats the load and the faults of series 4, with its six power losses of all five.
+To save machine time, it has only the two clusters with an archive. Each run was made once.
+
+| Series | Limits | Archive | Workload | Sealed claims | Restarts of a replica | Snapshots begun | Conditions | Longest write gap, s |
+|---|---|---|---|---|---|---|---|---|
+| 6 | Real | SeaweedFS | `running-large-claims` | 111,913 | 38 | 2 | 2,927,755 | 2.7 |
+| 6 | Small | SeaweedFS | `running-cluster` | 74,293 | 38 | 8 | 5,419,696 | 2.3 |
+
+Neither run had a violation or a false final claim. Both audits passed with five equal hashes, and both restores had at least the audited number of claims. No daemon exited by itself, and no replica logged a damaged file or a repair.
+After its last restart, one gateway of the first run sent 100 MB to the archive and 2 MB to the replicas. As before, the source discarded unsynced tails of its index, and only the small retained log left gaps in the archived log: 5, of 1,600 to 2,400 entries.
+
+Besides the list under "Not checked", this series covers no cluster without an archive, no replaced machine, and no power loss of the archive's machine.
