@@ -72,6 +72,16 @@ So three of the six timed runs miss the target.
 [A third series](whole-book-on-one-machine.md#third-measurement) alternated 3721534b, which has the changes below, with v0.5.0: **8,930, 7,238** and 10,665 against 2,043, 1,758 and 2,367.
 The host withheld 9, 14 and 0% of the cores in the new code's runs. The last took 2,281 µs a claim. No run had a violation.
 
+A fourth series ran 3721534b alone on another machine, with the chain in tmpfs and without a warm-up. No run had a violation.
+
+| Claims a second | Seal; verdict: p50, ms | Slowest refutation, ms | CPU µs a claim: replicas; source; generator; watchers | Cores | Withheld by the host, % |
+|---|---|---|---|---|---|
+| 10,057 | 38; 9 | 256 | 1,383; 382; 383; 280 | 25.0 | 1.1 |
+| 10,867 | 35; 8 | 170 | 1,275; 367; 373; 271 | 25.5 | 0.2 |
+| 10,857 | 35; 8 | 168 | 1,275; 371; 376; 278 | 25.6 | 0.4 |
+
+So 3721534b exceeds the target in four of its six runs: all those in which the host withheld at most 1.1%.
+
 ## Rejected: the omission check before the proof
 
 A claim makes four calls of replicas, and the check after the proof is one. In 612a0f33 the plan listed the required members, and a claim without a plan read them beside its proof. An event can be

@@ -6,7 +6,7 @@
 *Busy* runs had 4 or 8 cores of a machine whose load average was 20 to 330. *Quiet* runs had 32 cores to themselves. No older build alternated with either, so a difference from an earlier figure includes that of the machines.
 
 These rows were not repeated, because their code has only been moved since: the CPU time of [eight shards](proving-cost.md#local-changes-and-their-limit) and the [uncached proofs](uncached-proofs.md#at-a-fixed-rate).
-The figures of several chains, the restore, `cluster add`, the slow writer and apply's market crash come from the entries that the page links, and were measured with the last change to each.
+The figures of several chains, the restore, `cluster add` and the slow writer come from the entries that the page links, and were measured with the last change to each.
 
 ## Benchmarks
 

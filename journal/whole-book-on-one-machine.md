@@ -1,6 +1,6 @@
 # The whole book on one machine
 
-In the [third measurement](#third-measurement), `full-book` reaches at most 14,023 claims a second, and misses its 20,000. `end-to-end` exceeds its 10,000 in the one run of three from which the host withheld no cores. No completed run had a violation.
+In the [third measurement](#third-measurement), `full-book` reaches at most 14,023 claims a second, and misses its 20,000. `end-to-end` exceeds its 10,000 in four runs of six, and misses it when the host withholds 9% of the cores or more. No completed run had a violation.
 All runs are from a quiet machine of 32 cores (AMD EPYC, virtual, 128 GiB). Its host had other tenants, so the tables give the time for which its cores waited for the host's.
 
 ## First measurement
@@ -163,7 +163,7 @@ The build, the plan and the three chains took 697 s, concurrently. *Steal* is th
 | a05afb7 | 2,367 | 2,581 | 413 | 1,345; 150 | 7,914; 1,495; 1,172; 1,274 | 29.0 | 0 |
 | 3721534b | 10,665 | 10,899 | 197 | 117; 22 | 1,253; 366; 375; 287 | 24.9 | 0 |
 
-Each pair gains 4.1 to 4.5 times. The median misses the target.
+Each pair gains 4.1 to 4.5 times. The median misses the target. [Three further runs](claim-cycle.md#result) on a quieter machine gave 10,057, 10,867 and 10,857.
 
 ### `full-book`
 
