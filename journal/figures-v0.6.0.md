@@ -68,7 +68,7 @@ All are busy.
 | `restart-loop`: clock, % | 100.1, 99.8, 100.2 |
 | `bare-majority-stalled-disk`; `bare-majority-restarts`: write gap, ms | 655, 603, 648; 1,121, 1,118, 1,054 |
 | `archive-leader-crashes` on SeaweedFS: longest delay, s | 2.2, 2.5, 1.1 |
-| `refutation-flood` with 225 hosts, and a replica of 2 cores | **No result.** After 137 s, the generator still waited for reads of its 15 s of load, and the replica used both cores. I stopped it, and did not find the cause. [The limit of 256](bug-k5-many-hosts-stop-challenge-clock.md#the-flood-on-running-processes) was measured over 6 s. |
+| `refutation-flood` with 225 hosts, and a replica of 2 cores | **No result.** After 137 s, the generator still waited for reads of its 15 s of load, and the replica used both cores. I stopped it, and did not find the cause. [The limit of 256](bug-k5-many-hosts-stop-challenge-clock.md#the-flood-on-running-processes) was measured over 6 s. The unchanged workload of 200 hosts passed on 32 quiet cores, with the clock at 100%, and its replica used 10 of them. |
 
 ## Not measured again
 
